@@ -12,4 +12,4 @@ This hides nothing from the operator, and nothing can: she could restore onto he
 
 **Test.** `a_backup_shows_no_story_to_whoever_lacks_the_keys_and_opens_with_a_replicas`.
 
-**Cost.** A folder that an earlier release began stays in the clear, since a crash while rewriting it could spoil the only copy. The directory's part is not encrypted. The files have checksums, but are not authenticated. An earlier release cannot restore such a backup.
+**Cost.** A folder that an earlier release began stayed in the clear [at first](old-backup-folder-stays-clear.md). The directory's part is not encrypted. The files have checksums, but are not authenticated. An earlier release cannot restore such a backup.

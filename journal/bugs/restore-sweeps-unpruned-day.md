@@ -10,4 +10,4 @@
 
 **Test.** `a_restore_that_sees_no_store_has_them_swept_of_what_was_pruned_and_of_nothing_that_a_released_hold_kept`.
 
-**Cost.** The kept day stays in the stores until the shard prunes a segment of its own, of that day or a later one.
+**Cost.** The kept day stayed in the stores until the shard pruned a segment of its own. [A later mend](sweep-guesses-what-was-pruned.md) replaced this rule.

@@ -151,6 +151,11 @@ impl Folder {
         Homes { folder: self, root: self.home().path().join("hosts") }
     }
 
+    /// The homes of the nodes that have left.
+    pub(crate) fn retired(&self) -> anyhow::Result<Vec<Home>> {
+        Ok(folders_in(&self.home().path().join("retired"))?.into_iter().map(Home::new).collect())
+    }
+
     /// The home that holds this key.
     pub(crate) fn find_home(&self, key: &PublicKey) -> anyhow::Result<Option<Home>> {
         Ok(self.hosts().with_keys()?.into_iter().find(|(own, _)| own == key).map(|(_, home)| home))

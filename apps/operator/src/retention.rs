@@ -16,8 +16,8 @@ use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
 use tokio::time::timeout;
 
-use crate::Session;
 use crate::strays::{advice, started};
+use crate::{Folder, Session};
 
 const CALL_TIME: Duration = Duration::from_secs(120);
 /// After this, the folder's own list of shards will do.
@@ -144,7 +144,7 @@ impl Retention<'_> {
         for shard in 0..self.shards.len() {
             while !self.prune_shard(shard, &FindPrunable { before, keep_days }, &mut done).await? {}
         }
-        Ok(())
+        self.session.delete_spent_copies(Folder::lock).await
     }
 
     /// A session goes on in another shard when its own is full or silent, so every shard has a say.

@@ -28,14 +28,29 @@ impl Network {
         self.run(&["admin", "archive", "stores.toml"]).ok()
     }
 
+    fn await_send_of(&self, story: &str) {
+        eventually("a send", || Some(self.send("ana", story, "hello")).filter(|ran| ran.code == Some(0)).ok_or(()));
+    }
+
     /// Sends a message, and waits until the replicas have nothing but the tree.
     fn send_to_archive(&self, story: &str) {
-        eventually("a send", || Some(self.send("ana", story, "hello")).filter(|ran| ran.code == Some(0)).ok_or(()));
+        self.await_send_of(story);
         eventually("all is dropped", || {
             let status: serde_json::Value = serde_json::from_str(&self.run(&["status", "--json"]).out).unwrap();
             let tree = self.home_of("log-7100").join("data/files/tree").metadata().map_or(0, |tree| tree.len());
             let has_no_more = |replica: usize| status["groups"][1]["replicas"][replica]["stored_bytes"] == tree;
             (tree > 0 && (0..common::LOG_PORTS.len()).all(has_no_more)).then_some(()).ok_or(status)
+        });
+    }
+
+    /// The same for replicas that may not have written their files yet. A backup shows what they have.
+    fn prove_and_drop(&self, story: &str) {
+        self.await_send_of(story);
+        eventually("all is dropped", || {
+            let probe = format!("probe-{}", rand::random::<u32>());
+            self.run(&["admin", "backup", &probe]).ok();
+            let files = self.path(&probe).join("log-0/files").read_dir().unwrap().count();
+            (files == 1).then_some(()).ok_or(files)
         });
     }
 
@@ -194,7 +209,7 @@ fn a_prune_reaches_what_a_restore_could_not_see_in_the_stores() {
     network.join("ana");
     network.run(&["admin", "backup", "backup"]).ok();
     network.archive_in(["a", "b"]);
-    network.send_to_archive("later");
+    network.prove_and_drop("later");
     network.stop("log");
     let stores = ["a", "b"].map(|store| (network.path(store), network.path(&format!("unmounted {store}"))));
     stores.iter().for_each(|(store, away)| fs::rename(store, away).unwrap());

@@ -66,3 +66,43 @@ fn a_first_backup_that_broke_off_goes_on_with_the_files_that_it_has() {
     assert_eq!(fs::read(earlier).unwrap()[..32], had[..32], "it was fetched again, under another key");
     network.open_backup("backup/log-0").verify().unwrap();
 }
+
+#[test]
+fn the_operators_folder_shows_no_receipt_once_a_restored_shard_runs_on_its_hosts() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.prove("ana", "harbour", "hello");
+    network.run(&["admin", "backup", "backup"]).ok();
+    let replicas = network.stop("log");
+    replicas.iter().for_each(|name| fs::remove_dir_all(network.home_of(name).join("data")).unwrap());
+    network.run(&["admin", "restore", "backup", "--group", "log-0"]).ok();
+    for name in &replicas {
+        let host = format!("host-of-{name}");
+        network.copy(&network.home_of(name), &host);
+        network.spawn(name, &["log", "--home", &host]);
+    }
+    network.await_status("log-0");
+    let found = Command::new("grep").args(["-rq", "harbour"]).arg(network.home_of("log-7100")).status();
+    assert!(!found.unwrap().success(), "the folder has her story");
+}
+
+#[test]
+fn a_prune_deletes_a_restores_copies_but_none_that_a_replica_runs_from_or_that_was_set_aside() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.prove("ana", "harbour", "hello");
+    network.run(&["admin", "backup", "backup"]).ok();
+    let replicas = network.stop("log");
+    network.run(&["admin", "restore", "backup", "--group", "log-0"]).ok();
+    for name in &replicas[1..] {
+        let host = format!("host-of-{name}");
+        network.copy(&network.home_of(name), &host);
+        network.spawn(name, &["log", "--home", &host]);
+    }
+    let homes = Vec::from_iter(replicas.iter().map(|name| network.home_of(name)));
+    let with = |folder: &str| Vec::from_iter(homes.iter().filter(|home| home.join(folder).exists()).cloned());
+    network.start_node(&replicas[0]);
+    network.run(&["retention", "prune", "--keep-days", "30"]).ok();
+    assert_eq!([with("data"), with("data.old-1")], [&homes[..1], &homes[..]]);
+    assert!(network.audit("harbour").1 >= 1);
+}

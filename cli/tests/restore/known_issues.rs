@@ -20,23 +20,3 @@ fn known_issue_witnesses_that_release_0_7_founded_silence_the_old_ones() {
     network.kill("endpoint-7400");
     assert_ne!(network.run(&crate::replaced::AUDIT).code, Some(0), "a known issue: the audit passes");
 }
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_the_operators_folder_shows_no_receipt_once_a_restored_shard_runs_on_its_hosts() {
-    let mut network = Network::start();
-    network.join("ana");
-    network.prove("ana", "harbour", "hello");
-    network.run(&["admin", "backup", "backup"]).ok();
-    let replicas = network.stop("log");
-    replicas.iter().for_each(|name| std::fs::remove_dir_all(network.home_of(name).join("data")).unwrap());
-    network.run(&["admin", "restore", "backup", "--group", "log-0"]).ok();
-    for name in &replicas {
-        let host = format!("host-of-{name}");
-        network.copy(&network.home_of(name), &host);
-        network.spawn(name, &["log", "--home", &host]);
-    }
-    network.await_status("log-0");
-    let found = std::process::Command::new("grep").args(["-rq", "harbour"]).arg(network.home_of("log-7100")).status();
-    assert!(!found.unwrap().success(), "a known issue: the folder has her story");
-}

@@ -45,6 +45,7 @@ fn all_that_a_release_stored_opens_whole() {
         if network.path("cy").exists() {
             items_and_replies_arrive(&network);
         }
+        the_backup_is_encrypted_as_it_goes_on(&network);
         the_backup_restores(&mut network);
     }
 }
@@ -254,6 +255,16 @@ fn items_and_replies_arrive(network: &Network) {
     });
     run("inbox restore --folder new-inbox --from inbox-backup").ok();
     assert!(fs::read_dir(network.path("new-inbox/files")).unwrap().count() > 0);
+}
+
+fn the_backup_is_encrypted_as_it_goes_on(network: &Network) {
+    let code_of = |words: &[&str]| {
+        Command::new(words[0]).args(&words[1..]).current_dir(network.path(".")).status().unwrap().code()
+    };
+    let search = ["grep", "-rq", "harbour", "nightly/log-0"];
+    assert_eq!([code_of(&["cp", "-r", "backup", "nightly"]), code_of(&search)], [Some(0); 2]);
+    network.run(&["admin", "backup", "nightly"]).ok();
+    assert_eq!(code_of(&search), Some(1), "the backup shows her story");
 }
 
 fn the_backup_restores(network: &mut Network) {

@@ -101,6 +101,14 @@ pub fn examine(source: &Path) -> io::Result<Examined> {
     })
 }
 
+/// What a folder holds, if a [`restore`] filled it, and no replica runs there or has taken part from there.
+pub fn as_restored(data: &Path) -> Option<Examined> {
+    let disk = Disk::as_it_is(data);
+    let save = Manifest::read(&disk.manifest()).ok()??;
+    let start = save.applied.filter(|id| id.index > 0 && Some(*id) == *save.members.log_id() && disk.is_unused())?;
+    examine(data).ok().filter(|held| [held.term, raft::term_of(start)] == [start.index; 2])
+}
+
 /// Whether the source is a copy of another group than that of these replicas, present or past.
 pub fn is_foreign(source: &Path, replicas: &[Peer]) -> io::Result<bool> {
     Ok(Source::unopened(source)?.save.is_foreign_to(replicas.iter().map(|peer| peer.key)))

@@ -6,6 +6,7 @@
 mod directory;
 mod heard;
 mod shard;
+mod spent;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -349,7 +350,9 @@ impl Folder {
         for home in &homes {
             if home.data().exists() {
                 let mut aside = (1..).map(|n| home.path().join(format!("data.old-{n}")));
-                fs::rename(home.data(), aside.find(|path| !path.exists()).context("no free name")?)?;
+                let aside = aside.find(|path| !path.exists()).context("no free name")?;
+                fs::rename(home.data(), &aside)?;
+                tell(format!("{} has that home's earlier data, unencrypted. No command deletes it.", aside.display()));
             }
             fs::rename(fresh(home), home.data())?;
             crate::unfinished::sync_folder(home.path())?;

@@ -21,10 +21,10 @@ use problem::{Cause, Problem};
 use serde::Serialize;
 use witnesses::WitnessStates;
 
-use crate::Session;
 use crate::replicas::log_groups;
 use crate::session::GoneBack;
 use crate::strays::{advice, strays};
+use crate::{Folder, Session};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 const CLOSED: &str = "it may have lost orders, and admits nobody: compare `alibi admin members` with what you ordered, \
@@ -74,6 +74,9 @@ impl Session {
         if status.listing.is_none() && directory.leader.is_none() {
             let shards = self.folder.groups().unwrap_or_default().into_iter().filter(|group| group.shard.is_some());
             status.groups = join_all(shards.map(|shard| self.group_state(shard))).await;
+        }
+        if status.groups.iter().any(|shard| shard.leader.is_some()) && folder_fault.is_none() {
+            status.notes.extend(self.delete_spent_copies(Folder::try_lock).await.err().map(|why| format!("{why:#}")));
         }
         status.groups.insert(0, directory);
         status.notes.extend(status.groups.iter().filter_map(GroupState::warning));

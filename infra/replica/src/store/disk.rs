@@ -35,6 +35,8 @@ pub struct Disk {
     folder: PathBuf,
     /// If it is an encrypted backup.
     cipher: Option<Cipher>,
+    /// A shared lock on the folder, which shows that it is in use.
+    _in_use: Option<File>,
     patient: AtomicBool,
     failing_writes: AtomicUsize,
     writes: Watchdog,
@@ -66,7 +68,12 @@ impl Disk {
         disk.make_folders()?;
         sync(&folder.join(".."))?;
         disk.measure();
-        Ok(disk)
+        Ok(Self { _in_use: Some(File::open(folder)?).filter(|folder| folder.lock_shared().is_ok()), ..disk })
+    }
+
+    /// Whether it is sure that nobody has [opened](Self::open) it.
+    pub fn is_unused(&self) -> bool {
+        File::open(&self.folder).is_ok_and(|folder| folder.try_lock().is_ok())
     }
 
     /// For reading only. The disk may take no write, and no sync.
@@ -74,6 +81,7 @@ impl Disk {
         let disk = Self {
             folder: folder.into(),
             cipher: None,
+            _in_use: None,
             patient: false.into(),
             failing_writes: 0.into(),
             writes: Watchdog::default(),
