@@ -24,8 +24,7 @@ An inbox cannot wait so long before it says that an item is stored. So it [needs
 
 ## What a restore leaves in the archive
 
-Each segment that it [takes back](bugs/restore-stops-at-a-gap.md) keeps its leaves. So of two histories that used the same leaves it takes one, and names the days of the rest that lie beyond its copy.
-Saving those again under new leaves would be repeated by each later restore, even after they were pruned.
+[Mended.](bugs/restore-leaves-other-history.md)
 
 ## Sound days that fail after a restore from a copy of over 64 days
 

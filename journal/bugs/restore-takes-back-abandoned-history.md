@@ -8,6 +8,6 @@
 
 **Fix.** It looks for the longest row of segments whose tree matches the witnesses' spans. Beyond that it prefers what was saved last, and it names the days of all that it leaves.
 
-**Test.** `a_restore_takes_back_the_history_that_the_witnesses_saw_and_names_what_it_leaves_of_another`.
+**Test.** `a_restore_takes_back_the_history_that_the_witnesses_saw_and_saves_the_rest_of_another_again`.
 
 **Cost.** The operator's machine reads both histories.

@@ -203,8 +203,8 @@ fn a_restore_takes_back_a_held_story_that_lies_between_pruned_segments() {
     network.run(&["admin", "backup", "backup"]).ok();
 }
 
-#[test]
-fn a_prune_reaches_what_a_restore_could_not_see_in_the_stores() {
+/// The story `later` is then only in the stores `a` and `b`.
+fn restored_without_its_stores() -> Network {
     let mut network = Network::start();
     network.join("ana");
     network.run(&["admin", "backup", "backup"]).ok();
@@ -216,8 +216,31 @@ fn a_prune_reaches_what_a_restore_could_not_see_in_the_stores() {
     let told = network.run(&["admin", "restore", "backup", "--group", "log-0"]).ok();
     stores.iter().for_each(|(store, away)| fs::rename(away, store).unwrap());
     network.start_listed(&told);
-    let left = || stores.each_ref().map(|(store, _)| chunks_in(store)).concat();
+    network
+}
+
+#[test]
+fn a_prune_reaches_what_a_restore_could_not_see_in_the_stores() {
+    let network = restored_without_its_stores();
+    let left = || ["a", "b"].map(|store| chunks_in(&network.path(store))).concat();
     assert!(!left().is_empty());
     network.prune_everything();
     eventually("the stores are swept", || left().pop().map_or(Ok(()), Err));
+}
+
+#[test]
+fn later_restores_take_back_once_what_an_earlier_one_could_not_see_in_the_stores() {
+    let mut network = restored_without_its_stores();
+    network.prove_and_drop("newer");
+    assert_eq!(network.audit("later").1, 0);
+    let counts = ["second", "third"].map(|backup| {
+        network.run(&["admin", "backup", backup]).ok();
+        network.stop("log");
+        network.restore(&[backup, "--group", "log-0"]);
+        network.prove_and_drop(backup);
+        let (audit, found) = network.audit("later");
+        audit.fails(1, crate::losing::LOST);
+        [found, network.audit("newer").1]
+    });
+    assert!(counts[0] == counts[1] && !counts[0].contains(&0), "{counts:?}");
 }

@@ -21,7 +21,7 @@ use crate::calendar::Calendar;
 use crate::calls::{Submit, Trial};
 use crate::check::{Checked, Checker, Judged, Known};
 use crate::machine::{Append, Command, Log, Outcome};
-use crate::store::{Rows, Snapshots, needed_snapshots};
+use crate::store::{Naming, Rows, Snapshots, needed_snapshots};
 
 /// The most runs between arrival and answer: about a second of one core's signature checks.
 const MOST_WAITING: usize = 65_536;
@@ -221,7 +221,8 @@ impl Worker {
     /// one memory of it which outlasts a power cut, beside its own disks and its witnesses'.
     async fn compare_snapshots(&self) -> anyhow::Result<()> {
         let compare = async || {
-            let latest = |log: &Log| log.on_disk().rfind(|it| it.heads_bytes > 0).cloned();
+            let latest =
+                |log: &Log| log.on_disk().rfind(|it| it.heads_bytes > 0 && it.naming != Naming::SavedAgain).cloned();
             if let (Some(segment), files) = self.replica.local(|log| (latest(log), log.files().clone()))?
                 && let Some(newest) = tokio::task::spawn_blocking(move || Rows::read(&files, &segment)).await??.newest()
             {

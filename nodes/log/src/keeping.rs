@@ -7,7 +7,7 @@ use alibi_records::receipts::{Day, SessionId};
 
 use crate::Filter;
 use crate::calls::Doomed;
-use crate::store::{Dictionaries, Segment, Source, with_eve};
+use crate::store::{Dictionaries, Naming, Segment, Source, with_eve};
 
 /// The segments that are left from before that day.
 pub fn older(segments: &[Segment], before: Day, today: Day) -> impl Iterator<Item = &Segment> {
@@ -16,7 +16,8 @@ pub fn older(segments: &[Segment], before: Day, today: Day) -> impl Iterator<Ite
     let mut newest = Day(0);
     segments.iter().filter(move |segment| {
         newest = if segment.day <= today { newest.max(segment.day) } else { newest };
-        segment.pruned.is_none() && segment.day.max(newest) < before
+        let day = if segment.naming == Naming::SavedAgain { segment.day } else { segment.day.max(newest) };
+        segment.pruned.is_none() && day < before
     })
 }
 

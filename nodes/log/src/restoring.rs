@@ -2,6 +2,7 @@
 
 mod histories;
 mod lost;
+mod saving_again;
 pub(crate) mod taking_back;
 
 use std::collections::BTreeSet;
@@ -160,12 +161,16 @@ impl Restoring<'_> {
                 filed,
                 brought_bytes: BROUGHT_BYTES,
             });
-            let mut taken_back = taking.map(|taking| taking.give_to(&mut copy)).transpose()?;
+            let mut taken_back = taking.as_ref().map(|taking| taking.give_to(&mut copy)).transpose()?;
             let mut spans = head.as_ref().map(|head| copy.lacking(head, 0, false)).unwrap_or_default();
             spans.extend(taken_back.as_ref().and_then(|taken| taken.doubt(seen)));
             let mut commands = Vec::from_iter(absent_on.map(Command::Date));
             taken_back.iter_mut().for_each(|taken| commands.append(&mut taken.commands));
-            commands.extend(carry_out(&mut copy, Some(archive), &orders, shard, spans)?);
+            commands.extend(carry_out(&mut copy, Some(archive.clone()), &orders, shard, spans)?);
+            if let Some((taking, taken)) = taking.zip(taken_back.as_mut()) {
+                taking.save_again(&mut copy, taken)?;
+                commands.append(&mut taken.commands);
+            }
             let pruned = prunings.iter().map(|it| &it.record);
             let unpruned_days = pruned.filter(|gone| copy.still_has(gone).is_some()).map(|gone| gone.day).collect();
             Ok(Plan { source, epoch, commands, lacks_a_hold, kept_holds, doubtful_days, unpruned_days, taken_back })

@@ -44,9 +44,10 @@ pub(super) fn notes(plan: &Plan) -> impl Iterator<Item = String> {
                       into the folder `archive` within the copy, and restore again before you start the replicas.";
         let left = |(first, last)| {
             format!(
-                "cannot take back {} that the archive has, of {first} to {last}. Unless an earlier restore left those, \
-                 mend the stores, and restore again before you start the replicas.",
-                counted(taken.left.len() as u64, "later segment")
+                "cannot take back {} that the archive has, of {first} to {last}. Unless those days were pruned, or an \
+                 earlier restore left more than this one can save again, mend the stores, and restore again before you \
+                 start the replicas.",
+                counted(taken.left.len() as u64, "segment")
             )
         };
         [

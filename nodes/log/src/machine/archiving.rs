@@ -39,6 +39,8 @@ pub enum Archival {
     Bring(String, ByteBuf),
     /// The operator has pruned the days before this, so their [strays](crate::archiving::sweeping) may go.
     PruneStrays(Day),
+    /// Written by a restore, which has made and sealed the segments from this leaf on.
+    SavedAgain(u64),
 }
 
 impl Archival {
@@ -127,6 +129,10 @@ impl Log {
                 if let Some(catalogue) = self.state.catalogue.as_mut().map(Arc::make_mut) {
                     catalogue.strays_pruned_before = catalogue.strays_pruned_before.max(Some(before));
                 }
+            }
+            Archival::SavedAgain(start) => {
+                let made = self.state.segments.iter_mut().filter(|segment| segment.leaves.start >= start);
+                made.for_each(|segment| segment.naming = Naming::SavedAgain);
             }
             Archival::Checked(id, is_sound) => {
                 let entry = self.entries().and_then(|entries| entries.get_mut(&id));

@@ -54,6 +54,14 @@ impl Lost {
         self.runs.iter().map(|(_, record)| record.verdicts.len() as u64).sum()
     }
 
+    pub fn records(&self) -> usize {
+        self.runs.len()
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(&Context, &Record) -> bool) {
+        self.runs.retain(|(context, record)| keep(&self.contexts[context], record));
+    }
+
     pub fn last_snapshot(&self) -> u64 {
         self.snapshots.keys().map(|id| id.number).max().unwrap_or(0)
     }

@@ -30,8 +30,10 @@ pub struct TakenBack {
     pub saw_a_store: bool,
     /// The stores that could not be listed.
     pub unlisted: Vec<String>,
-    /// The day of each later segment that is left, since it cannot be read, or another history has its leaves.
+    /// The day of each segment of which something is left in the stores.
     pub left: Vec<Day>,
+    /// The stores' other segments, which may have to be [saved again](super::saving_again).
+    pub(super) strays: Vec<Object>,
     /// From the copy's last day to the last that was taken.
     days: Option<(Day, Day)>,
     /// The leaf at which the last gap ends.
@@ -69,8 +71,7 @@ impl TakingBack<'_> {
             bytes <= self.brought_bytes
         });
         let brought = BTreeSet::from_iter(brought);
-        let (chosen, rest): (Vec<_>, Vec<_>) = found.into_iter().enumerate().partition(|(it, _)| chosen.contains(it));
-        for (place, found) in chosen.into_iter().chain(rest) {
+        for (place, found) in found.into_iter().enumerate().filter(|(place, _)| chosen.contains(place)) {
             if let (Ok(adoption), true) = (&found.whole, brought.contains(&place) && found.fits(copy)) {
                 let archived = Source::of_stray(copy.files(), self.archive, key, &adoption.object)?;
                 taken.bring(copy, archived)?;
@@ -92,28 +93,27 @@ impl TakingBack<'_> {
         taken.saw_a_store = stocks[..self.live].iter().flatten().any(|stock| !stock.is_empty());
         let unlisted = archive.stores.iter().zip(&stocks).filter(|(_, stock)| stock.is_err());
         taken.unlisted = unlisted.map(|(store, _)| store.label.clone()).collect();
-        let mut named = BTreeMap::new();
+        let pruned = self.prunings.iter().map(|it| ((it.record.day, it.record.leaves.start), it.forked));
+        let (pruned, mut named, mut found) = (BTreeMap::from_iter(pruned), BTreeMap::new(), Vec::new());
         for object in stocks.iter().flatten().flatten().filter_map(|(path, _)| Object::of_path(path)) {
-            if let Contents::Segment(Segment { leaves, day, .. }) = &object.contents
-                && leaves.end > copy.tree().size
-            {
-                named.insert((*day, leaves.start, object.hash), object);
+            if let Contents::Segment(Segment { leaves, day, .. }) = &object.contents {
+                named.insert((*day, leaves.start, leaves.end, object.hash), object);
             }
         }
+        // After a fork, a pruning may have been of another segment with that day and leaf.
+        let unpruned = named.iter().filter(|((day, start, ..), _)| pruned.get(&(*day, *start)) != Some(&false));
+        taken.strays = unpruned.map(|(_, object)| object.clone()).collect();
+        named.retain(|(_, _, end, _), _| *end > copy.tree().size);
         let open = |key, object| Source::of_stray(copy.files(), archive, key, object).ok();
         let opener = |object| keys.iter().copied().find(|key| open(*key, object).is_some());
         let key = named.values().rev().find_map(opener).unwrap_or(keys[0]);
-        let pruned = self.prunings.iter().map(|it| ((it.record.day, it.record.leaves.start), it.forked));
-        let (pruned, mut found) = (BTreeMap::from_iter(pruned), Vec::new());
-        for (&(day, start, _), object) in &named {
-            if let Some(may_be_another) = pruned.get(&(day, start)) {
-                taken.left.extend(may_be_another.then_some(day));
-            } else if let Some(lost) = open(key, object).and_then(|it| Lost::read(it, copy.tree().size)) {
+        for (&(day, start, ..), object) in &named {
+            if !pruned.contains_key(&(day, start))
+                && let Some(lost) = open(key, object).and_then(|it| Lost::read(it, copy.tree().size))
+            {
                 let (path, stocks) = (object.path(), stocks[..self.live].iter().flatten());
                 let stores = stocks.filter(|stock| stock.contains_key(&path)).count();
                 found.push(Found::new(lost, object, copy.tree().size, stores));
-            } else {
-                taken.left.push(day);
             }
         }
         Some((key, found))
@@ -141,14 +141,10 @@ impl TakenBack {
         let (last, fits) = (copy.segments().last().cloned().unwrap_or_default(), found.fits(copy));
         let Found { segment: Segment { leaves, day, .. }, receipts, whole, .. } = found;
         match whole {
-            _ if !fits => {
-                // One that an earlier restore saved again was archived again.
-                let is_had = |own: &Segment| (&own.leaves, own.day) == (&leaves, day);
-                self.left.extend((!copy.segments().iter().any(is_had)).then_some(day));
-                return Ok(());
-            }
+            _ if !fits => return Ok(()),
             Err(rest) => rest.save(copy, &mut self.commands)?,
             Ok(adoption) => {
+                self.strays.retain(|stray| stray.hash != adoption.object.hash);
                 if copy.catalogue().is_none() {
                     self.order(copy, Command::Archive(Archival::begin(key)))?;
                 }
@@ -162,7 +158,7 @@ impl TakenBack {
         Ok(())
     }
 
-    fn order(&mut self, copy: &mut Log, command: Command) -> io::Result<()> {
+    pub(super) fn order(&mut self, copy: &mut Log, command: Command) -> io::Result<()> {
         copy.apply(command.clone()).map(|_| self.commands.push(command))
     }
 }

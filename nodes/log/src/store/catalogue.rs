@@ -46,6 +46,12 @@ impl Catalogue {
         self.pruned.extend(self.entries.remove(&id).map(|entry| entry.object.hash));
     }
 
+    /// Whether the shard has archived it, be it pruned since.
+    pub fn knows(&self, object: &Object) -> bool {
+        let own = self.entries.get(&object.contents.id());
+        own.is_some_and(|own| own.object.hash == object.hash) || self.pruned.contains(&object.hash)
+    }
+
     pub fn keyed(&self, object: &Object) -> Keyed {
         Keyed::new(object.clone(), &self.key)
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use alibi_records::receipts::SNAPSHOT_LOST;
 
-use super::{Cached, Heads, Naming, Segment, Source, TILE_LEAVES, decode_all};
+use super::{Cached, Heads, Segment, Source, TILE_LEAVES, decode_all};
 use crate::calls::Stored;
 
 const TILES_A_READ: u64 = 64;
@@ -46,7 +46,7 @@ impl<'a> Records<'a> {
 
     /// Turns a record as it is stored back into what its client signed.
     pub fn name_snapshots(&self, stored: &mut Stored) -> io::Result<()> {
-        if self.segment.naming == Naming::ByRow {
+        if self.segment.naming.is_by_row() {
             for (claim, verdict) in stored.body.claims_mut().iter_mut().zip(&stored.verdicts) {
                 if *verdict != SNAPSHOT_LOST {
                     claim.snapshot = self.heads.id(claim.snapshot.number)?;

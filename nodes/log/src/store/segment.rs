@@ -54,6 +54,14 @@ pub enum Naming {
     ByNumber,
     /// The same, and they have yet to be copied from the directory.
     Lacking,
+    /// By their row, in a segment that a restore has made of lost records. Its day is right, although later days precede it.
+    SavedAgain,
+}
+
+impl Naming {
+    pub fn is_by_row(self) -> bool {
+        matches!(self, Self::ByRow | Self::SavedAgain)
+    }
 }
 
 impl Segment {

@@ -115,7 +115,7 @@ impl Heads {
     }
 
     fn find(&self, named: SnapshotId) -> io::Result<Option<u64>> {
-        if self.naming == Naming::ByRow {
+        if self.naming.is_by_row() {
             return Ok(Some(named.number));
         }
         let (mut low, mut high) = (1, self.count + 1);
@@ -179,7 +179,7 @@ impl Rows {
     /// `in_whole`, as other replicas' files may already have them.
     pub fn add(&mut self, files: &Files, segment: &mut Segment, snapshots: &Snapshots, in_whole: bool) {
         for &(id, head) in &snapshots.heads {
-            let is_new = if segment.naming == Naming::ByRow { self.get(&id).is_none() } else { self.last < Some(id) };
+            let is_new = if segment.naming.is_by_row() { self.get(&id).is_none() } else { self.last < Some(id) };
             let Some(anchors) = snapshots.anchors_of(&head).filter(|_| is_new) else { continue };
             let anchors = self.anchors.get(&anchors.root()).copied().unwrap_or_else(|| {
                 let last = Last::write(self.last_anchors.as_ref().filter(|_| !in_whole), anchors, |bytes| {

@@ -8,7 +8,7 @@ use alibi_records::snapshot::SnapshotId;
 use alibi_replica::Files;
 
 use super::parts::Numbering;
-use super::{Dictionaries, Naming, Rows, Segment, TILE_LEAVES, items};
+use super::{Dictionaries, Rows, Segment, TILE_LEAVES, items};
 use crate::calls::Stored;
 
 /// What appending needs in memory. All of it can be rebuilt from the segment's files.
@@ -50,7 +50,7 @@ impl Writer {
     /// The segment must hold the record's snapshots, if it holds any.
     pub fn push(&mut self, segment: &mut Segment, record: &mut Stored) {
         for (claim, verdict) in record.body.claims_mut().iter_mut().zip(&record.verdicts) {
-            if segment.naming == Naming::ByRow && *verdict != SNAPSHOT_LOST {
+            if segment.naming.is_by_row() && *verdict != SNAPSHOT_LOST {
                 let row = self.rows.get(&claim.snapshot).expect("its snapshots were added");
                 claim.snapshot = SnapshotId { number: row, hash: None };
             }

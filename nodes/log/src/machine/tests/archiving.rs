@@ -321,10 +321,11 @@ fn restore_beside(copy: &mut Log, log: &Log, stores: &Stores, mut spans: Vec<Spa
     orders.learn(&[Retained { holds: log.holds(), pruned: log.prunings(0), ..Retained::default() }]);
     let (archive, prunings) = (&stores.open(), &Vec::from_iter(&orders.pruned));
     let brought_bytes = log.segments().iter().map(Segment::bytes).max().unwrap();
-    let taken =
-        TakingBack { archive, live: 2, keys: &[key], prunings, filed: &spans, brought_bytes }.give_to(copy).unwrap();
+    let taking = TakingBack { archive, live: 2, keys: &[key], prunings, filed: &spans.clone(), brought_bytes };
+    let mut taken = taking.give_to(copy).unwrap();
     spans.extend(taken.doubt(&spans));
     carry_out(copy, Some(stores.open()), &orders, 0, spans).unwrap();
+    taking.save_again(copy, &mut taken).unwrap();
     *copy = Log::open(&copy.limits, Some(&copy.save()), copy.files.clone()).unwrap();
     assert_eq!(copy.disk_bytes(), files(copy).iter().map(|(bytes, _)| bytes.len() as u64).sum::<u64>());
     taken.left
@@ -387,7 +388,7 @@ async fn a_restore_goes_on_past_a_segment_that_is_missing_or_damaged_and_fails_i
 }
 
 #[tokio::test]
-async fn a_restore_takes_back_the_history_that_the_witnesses_saw_and_names_what_it_leaves_of_another() {
+async fn a_restore_takes_back_the_history_that_the_witnesses_saw_and_saves_the_rest_of_another_again() {
     let own = [(1, 1), (2, 4), (3, 5), (9, 9)];
     for abandoned in
         [&[(1, 1), (4, 1), (4, 2), (4, 2), (4, 3), (4, 2), (9, 9)][..], &[(1, 1), (4, 4), (4, 4), (4, 7), (9, 9)]]
@@ -396,7 +397,13 @@ async fn a_restore_takes_back_the_history_that_the_witnesses_saw_and_names_what_
         with_archived_days(&own, move |log, stores, _| {
             other.apply(begin()).unwrap();
             stores.take_all(&mut other);
-            assert!(restore_beside(&mut copy, &log, &stores, log.spans()).len() >= 2);
+            assert_eq!(restore_beside(&mut copy, &log, &stores, log.spans()), []);
+            let leaves = |log| {
+                let all = read_in(stores.view(log), &Filter { to: Some(Day(8)), ..Filter::default() }, log.tree());
+                Vec::from_iter(all.iter().map(|(.., record)| record.leaf()))
+            };
+            let (had, both) = (leaves(&copy), BTreeSet::from_iter([leaves(&log), leaves(&other)].concat()));
+            assert!(had.len() == both.len() && BTreeSet::from_iter(had) == both);
             let all = |log| read_in(stores.view(log), &Filter::default(), log.tree());
             assert!(all(&copy)[..3] == all(&log)[..3]);
             assert_eq!(copy.losses().map(|loss| loss.from).min(), Some(Some(Day(5))));
@@ -468,12 +475,67 @@ async fn a_restore_takes_segments_back_where_they_lie_with_their_tree_totals_and
 
 /// An earlier restore could not see the stores, and the shard then saved others under the same leaves.
 #[tokio::test]
-#[should_panic(expected = "a known issue")]
-async fn known_issue_a_restore_takes_back_a_segment_whose_leaves_another_history_has_taken() {
+async fn a_restore_takes_back_a_segment_whose_leaves_another_history_has_taken() {
     let mut copy = log_of_days(&[(3, 3), (4, 4)]).await;
     with_archived_days(&[(1, 1), (9, 9)], move |log, stores, _| {
         restore_beside(&mut copy, &log, &stores, log.spans());
-        assert!(stores.days_in(&copy).contains(&1), "a known issue");
+        assert!(stores.days_in(&copy).contains(&1));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn what_a_restore_saved_again_comes_back_once_from_any_copy_is_pruned_by_its_day_and_then_stays_away() {
+    let own = [(3, 3), (4, 4)];
+    let (mut first, mut second, mut third) =
+        (log_of_days(&own).await, log_of_days(&own).await, log_of_days(&own).await);
+    with_archived_days(&[(1, 1), (9, 9)], move |log, stores, _| {
+        for _ in 0..2 {
+            assert_eq!(restore_beside(&mut first, &log, &stores, Vec::new()), []);
+            first.apply(begin()).unwrap();
+            // No replica now knows those runs for retries.
+            stores.take_all(&mut first);
+            assert_eq!(stores.days_in(&first), [3, 4, 1]);
+        }
+        assert_eq!(restore_beside(&mut second, &first, &stores, first.spans()), []);
+        assert_eq!(stores.days_in(&second), [3, 4, 1]);
+        stores.prune(&mut second, Day(2));
+        restore_beside(&mut third, &second, &stores, second.spans());
+        assert_eq!([stores.days_in(&second), stores.days_in(&third)], [[3, 4]; 2]);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_restore_saves_again_only_what_two_histories_of_one_segment_do_not_share() {
+    let limits = Limits { runs_bytes: 100_000, parts_bytes: 100_000, ..SMALL };
+    let (mut lost, mut copy) = (new_log(limits).await, new_log(limits).await);
+    let stores = Stores::given_to(&mut lost);
+    aside(|| {
+        for (log, clients) in [(&mut lost, [1, 2]), (&mut copy, [1, 3])] {
+            log.apply(begin()).unwrap();
+            for context in clients.map(|client| context(client, 0)) {
+                let run = run(&context, &mut StdRng::seed_from_u64(0));
+                log.apply(append(log, Day(1), &[(context, run)])).unwrap();
+            }
+            log.seal();
+            stores.take_all(log);
+        }
+        assert_eq!(restore_beside(&mut copy, &lost, &stores, Vec::new()), []);
+        let all = read_in(stores.view(&copy), &Filter::default(), copy.tree());
+        assert_eq!(Vec::from_iter(all.iter().map(|(_, context, _)| context.session.client.0[0])), [1, 3, 2]);
+    });
+}
+
+#[tokio::test]
+async fn of_a_pruned_day_a_restore_saves_again_only_what_was_held_at_the_prune() {
+    let mut copy = log_of_days(&[(3, 2), (4, 1), (4, 6), (4, 7)]).await;
+    with_archived_days(&[(1, 1), (2, 2), (9, 9)], move |log, stores, _| {
+        hold(&mut copy, "case", 1, Some(story(1)));
+        stores.prune(&mut copy, Day(5));
+        hold(&mut copy, "too late", 1, Some(story(2)));
+        assert_eq!(restore_beside(&mut copy, &log, &stores, Vec::new()), [Day(2)]);
+        assert_eq!(stores.days_in(&copy), [6, 7, 1]);
     })
     .await;
 }
