@@ -8,6 +8,6 @@ The independent test of the later mends of restores found it.
 
 **Fix.** That mend is undone.
 
-**Test.** `a_hold_brings_back_no_pruned_receipt_of_a_day_that_had_lost_others`, in `nodes/log/src/machine/tests.rs`, needs the segment kept.
+**Test.** `each_restore_from_one_copy_brings_its_held_receipt_back_until_that_is_pruned_too`, in `nodes/log/src/machine/tests.rs`.
 
-**Cost.** The older bug is back.
+**Cost.** The older bug was back, until [it was mended anew](restore-keeps-pruned-receipts.md).

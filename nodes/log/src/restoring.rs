@@ -19,6 +19,7 @@ use alibi_stores::Store;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
+use self::saving_again::prune_shared_part;
 use self::taking_back::{BROUGHT_BYTES, TakenBack, TakingBack};
 use crate::archiving::Settings;
 use crate::calls::Retained;
@@ -204,10 +205,10 @@ pub(crate) fn carry_out(
     spans: Vec<Span>,
 ) -> io::Result<Vec<Command>> {
     let mut done = Vec::new();
-    let mut apply = |copy: &mut Log, command: Command| copy.apply(command.clone()).map(|_| done.push(command));
+    let mut apply = |copy: &mut Log, command: Command| order(copy, command, &mut done);
     orders.holds.clone().into_iter().try_for_each(|(name, hold)| apply(copy, Command::Hold { name, hold }))?;
     let holds = Vec::from_iter(copy.holds().into_values().filter_map(|hold| hold.filter));
-    let (files, mut forks) = (Source { archive, ..copy.source() }, Vec::new());
+    let (files, mut forks, mut held) = (Source { archive, ..copy.source() }, Vec::new(), Vec::new());
     for Pruning { record, forked, branches } in orders.pruned.iter().filter(|it| it.record.shard == shard) {
         let Some(segment) = copy.still_has(record).map(|number| copy.segments()[number].clone()) else { continue };
         // No command reads the archive. One that cannot be read spares nothing, so audits of its day fail.
@@ -218,8 +219,13 @@ pub(crate) fn carry_out(
             apply(copy, Command::Archive(Archival::Spare(segment.leaves.start, spared)))?;
         }
         if *forked {
-            forks.extend((!may_be_held(&files, &segment, &holds)).then_some(record));
-            apply(copy, Command::PruneShared(record.clone(), branches.iter().copied().collect()))?;
+            let branches = Vec::from_iter(branches.iter().copied());
+            if may_be_held(&files, &segment, &holds) {
+                held.push((record, copy.shared_leaves(&branches)));
+            } else {
+                forks.push(record);
+            }
+            apply(copy, Command::PruneShared(record.clone(), branches))?;
         } else {
             apply(copy, Command::PruneAgain(record.clone()))?;
         }
@@ -234,5 +240,10 @@ pub(crate) fn carry_out(
         }
     }
     apply(copy, Command::Compare(spans))?;
+    held.into_iter().try_for_each(|(gone, shared)| prune_shared_part(copy, &files, gone, shared, &mut done))?;
     Ok(done)
+}
+
+fn order(copy: &mut Log, command: Command, done: &mut Vec<Command>) -> io::Result<()> {
+    copy.apply(command.clone()).map(|_| done.push(command))
 }

@@ -41,6 +41,8 @@ pub enum Archival {
     PruneStrays(Day),
     /// Written by a restore, which has made and sealed the segments from this leaf on.
     SavedAgain(u64),
+    /// Written by a restore. The pruned object has held receipts, which another restore from that copy would need.
+    LetStray(Hash),
 }
 
 impl Archival {
@@ -133,6 +135,9 @@ impl Log {
             Archival::SavedAgain(start) => {
                 let made = self.state.segments.iter_mut().filter(|segment| segment.leaves.start >= start);
                 made.for_each(|segment| segment.naming = Naming::SavedAgain);
+            }
+            Archival::LetStray(hash) => {
+                self.state.catalogue.iter_mut().for_each(|catalogue| _ = Arc::make_mut(catalogue).pruned.remove(&hash))
             }
             Archival::Checked(id, is_sound) => {
                 let entry = self.entries().and_then(|entries| entries.get_mut(&id));

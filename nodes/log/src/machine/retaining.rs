@@ -1,6 +1,6 @@
 //! The operator's orders: holds, and pruning.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use alibi_records::receipts::Day;
 use super::{Branch, Log, Outcome, State};
 use crate::calls::{Doomed, Refusal};
 use crate::keeping::foreign_to;
-use crate::store::{Contents, Dictionaries, Segment, with_eve};
+use crate::store::{Contents, Dictionaries, Naming, Segment, with_eve};
 use crate::{Filter, FirstOrders, Hold, Pruned, Pruning};
 
 impl State {
@@ -69,7 +69,14 @@ impl Log {
     }
 
     pub fn prunings(&self, shard: u16) -> Vec<Pruning> {
+        let saved_again =
+            self.state.segments.iter().filter(|it| it.naming == Naming::SavedAgain && it.pruned.is_none());
+        let saved_again = BTreeSet::from_iter(saved_again.map(|segment| segment.day));
         let pruning = |record: Pruned| {
+            // Some of that segment's receipts may live on there, so it vouches for no copy that has them.
+            if saved_again.contains(&record.day) {
+                return Pruning { record, forked: true, branches: BTreeSet::new() };
+            }
             let day = Filter { from: Some(record.day), to: Some(record.day), ..Filter::default() };
             let forked = self.losses().any(|loss| loss.touches(&day));
             Pruning { record, forked, branches: self.branches().filter(|_| forked).collect() }

@@ -520,11 +520,10 @@ async fn restored_after_pruning(copy: &[u8]) -> Log {
 #[tokio::test]
 async fn a_hold_brings_back_no_pruned_receipt_of_a_day_that_had_lost_others() {
     // The last two have a held receipt that was lost, and that nobody had deleted.
-    for (copy, left) in [(&[1][..], 0), (&[1, 0, 11], 0), (&[1, 0, 11, 21], 0), (&[1, 6], 2), (&[1, 0, 6], 2)] {
+    for (copy, left) in [(&[1][..], 0), (&[1, 0, 11], 0), (&[1, 0, 11, 21], 0), (&[1, 6], 1), (&[1, 0, 6], 1)] {
         let log = restored_after_pruning(copy).await;
         assert_eq!(days_left(&log).len(), left, "{copy:?}");
-        let is_told = log.still_has(&orders_after_pruning().await.pruned[0].record).is_some();
-        assert_eq!(is_told, left > 0, "{copy:?}");
+        assert_eq!(log.still_has(&orders_after_pruning().await.pruned[0].record), None, "{copy:?}");
     }
 }
 
@@ -534,23 +533,56 @@ async fn a_restore_keeps_each_lost_receipt_that_a_prune_might_have_kept() {
     let from = |day, filter| Filter { from: Some(Day(day)), ..filter };
     let on_the_next_day = Filter { to: Some(Day(2)), ..from(2, story(3)) };
     for (filter, left) in
-        [(look_alike, 2), (from(2, story(2)), 2), (from(7, story(2)), 2), (on_the_next_day, 2), (story(3), 0)]
+        [(look_alike, 1), (from(2, story(2)), 1), (from(7, story(2)), 1), (on_the_next_day, 1), (story(3), 0)]
     {
         let (mut copy, mut orders) = (log_of(&[1, 2]).await, orders_after_pruning().await);
         orders.holds = [("case".into(), Hold { version: 1, filter: Some(filter.clone()) })].into();
         carry_out(&mut copy, None, &orders, 0, Vec::new()).unwrap();
-        assert_eq!(days_left(&copy).len(), left, "{filter}");
+        assert_eq!(clients_left(&copy), vec![2; left], "{filter}");
     }
 }
 
-/// A segment is kept or deleted whole.
+fn clients_left(log: &Log) -> Vec<u8> {
+    read(log, &Filter::default(), log.tree()).iter().map(|it| it.1.session.client.0[0]).collect()
+}
+
+#[tokio::test]
+async fn a_restore_deletes_a_pruned_receipt_beside_a_held_one_that_it_brings_back() {
+    assert_eq!(clients_left(&restored_after_pruning(&[1, 6]).await), [6]);
+}
+
+#[tokio::test]
+async fn each_restore_from_one_copy_brings_its_held_receipt_back_until_that_is_pruned_too() {
+    let mut orders = orders_after_pruning().await;
+    for (is_pruned, left) in [(false, &[6][..]), (false, &[6]), (true, &[6]), (false, &[])] {
+        let mut log = log_of(&[1, 6]).await;
+        // So the restore's own loss does not touch the pruned day.
+        log.apply(Command::Date(Day(5))).unwrap();
+        carry_out(&mut log, None, &orders, 0, Vec::new()).unwrap();
+        log.apply(Command::Name(99)).unwrap();
+        assert_eq!(clients_left(&log), left);
+        if is_pruned {
+            hold(&mut log, "later", 2, None);
+            prunable(&log, Day(9)).into_iter().for_each(|doomed| drop(log.apply(order_to_prune(doomed)).unwrap()));
+            hold(&mut log, "later", 3, Some(story(1)));
+        }
+        orders.learn(&[Retained { holds: log.holds(), pruned: log.prunings(0), ..Retained::default() }]);
+    }
+}
+
+/// A shard that has gone back does not know where its lost receipts began.
 #[tokio::test]
 #[should_panic(expected = "a known issue")]
-async fn known_issue_a_restore_deletes_a_pruned_receipt_beside_a_held_one_that_it_brings_back() {
-    let log = restored_after_pruning(&[1, 6]).await;
-    let left = Vec::from_iter(read(&log, &Filter::default(), log.tree()).iter().map(|it| it.1.session.client.0[0]));
-    assert!(left.contains(&6));
-    assert_eq!(left, [6], "a known issue");
+async fn known_issue_a_restore_deletes_a_pruned_receipt_beside_a_held_one_that_old_disks_had_lost() {
+    let (mut pruned, mut copy, mut orders) = (log_of(&[1]).await, log_of(&[1, 6]).await, Orders::default());
+    pruned.apply(Command::Lacking { spans: copy.spans(), hold_changes: 0, is_of_this_epoch: true }).unwrap();
+    carry_out(&mut pruned, None, &orders, 0, Vec::new()).unwrap();
+    prunable(&pruned, Day(9)).into_iter().for_each(|doomed| drop(pruned.apply(order_to_prune(doomed)).unwrap()));
+    hold(&mut pruned, "later", 1, Some(story(1)));
+    orders.learn(&[Retained { holds: pruned.holds(), pruned: pruned.prunings(0), ..Retained::default() }]);
+    carry_out(&mut copy, None, &orders, 0, Vec::new()).unwrap();
+    assert!(clients_left(&copy).contains(&6));
+    assert_eq!(clients_left(&copy), [6], "a known issue");
 }
 
 /// A cosigner that holds such a checkpoint would otherwise sign no later one.

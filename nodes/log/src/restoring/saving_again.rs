@@ -1,7 +1,8 @@
-//! Giving a restored shard the archived receipts that it could not [take back](super::taking_back) under their own leaves.
+//! Giving a restored shard the receipts that it cannot have under their own leaves.
 //!
-//! Another history has those leaves, so they are saved again under new ones, and their old day. That comes last, as if the
-//! shard had just been sent them. They stay in the stores too, so each later restore must find that it has them.
+//! Another history has those leaves, or the rest of their segment was pruned. So they are saved again under new ones, and
+//! their old day. That comes last, as if the shard had just been sent them. They stay in the stores too, so each later
+//! restore must find that it has them.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -10,9 +11,10 @@ use alibi_base::Hash;
 use alibi_records::receipts::Day;
 
 use super::lost::Lost;
+use super::order;
 use super::taking_back::{TakenBack, TakingBack};
 use crate::machine::{Archival, Command, Log};
-use crate::store::{Contents, Key, Naming, Object, Segment, Source, with_eve};
+use crate::store::{Contents, Key, Naming, Object, ObjectId, Packer, Segment, Source, with_eve};
 use crate::{Filter, Pruned};
 
 /// The replicas hold all of it in memory as they start. The next restore goes on with the rest.
@@ -37,22 +39,18 @@ impl TakingBack<'_> {
         Ok(())
     }
 
-    /// Those of a stray's records that the copy has neither from before the two parted, nor from an earlier restore.
+    /// Those of a stray's records that the copy lacks.
     fn lacking(&self, copy: &Log, stray: &Object) -> Option<Lost> {
-        let open = |key: &Key| Source::of_stray(copy.files(), self.archive, *key, stray).ok();
+        let open = |key: &Key| Some((*key, Source::of_stray(copy.files(), self.archive, *key, stray).ok()?));
         let mut keys = copy.catalogue().map(|catalogue| &catalogue.key).into_iter().chain(self.keys);
-        let mut lost = Lost::read(keys.find_map(open)?, 0)?;
-        let (Segment { leaves, day, naming, .. }, archive) = (lost.segment.clone(), Some(self.archive.clone()));
-        let files = Source { archive, ..copy.source() };
-        for own in copy.segments().iter().filter(|own| own.day == day && own.pruned.is_none()) {
-            if [own.naming, naming].contains(&Naming::SavedAgain)
-                || own.leaves.start < leaves.end && leaves.start < own.leaves.end
-            {
-                let had = BTreeSet::<Hash>::from_iter(Lost::read((files.clone(), own.clone()), 0)?.leaves());
-                lost.retain(|_, record| !had.contains(&record.leaf()));
-            }
+        let (key, (files, segment)) = keys.find_map(open)?;
+        // A copy from before the archive began has most of it, which need not be fetched.
+        let own = Packer::new(copy.files(), Contents::Segment(segment.clone()), &key);
+        if own.is_ok_and(|own| own.keyed.object.hash == stray.hash) {
+            return Some(Lost::default());
         }
-        Some(lost)
+        let lost = Lost::read((files, segment), 0)?;
+        without(lost, &Source { archive: Some(self.archive.clone()), ..copy.source() }, copy.segments())
     }
 
     /// Returns whether that was all of them.
@@ -60,15 +58,7 @@ impl TakingBack<'_> {
         let (all, spared) = (lost.records(), self.spared(copy, lost.segment.day));
         let spared = Vec::from_iter(spared.iter().map(Filter::caseless_matcher));
         lost.retain(|context, _| spared.iter().any(|filter| filter.takes_session(&context.session)));
-        if lost.records() > 0 {
-            if let Some(open) = copy.open_segment() {
-                taken.order(copy, Command::Archive(Archival::Seal(open.leaves.start)))?;
-            }
-            let (had, start) = (copy.segments().len(), copy.tree().size);
-            lost.save(copy, &mut taken.commands)?;
-            taken.order(copy, Command::Archive(Archival::SavedAgain(start)))?;
-            taken.receipts += copy.segments()[had..].iter().map(|segment| segment.receipts).sum::<u64>();
-        }
+        taken.receipts += append(copy, &lost, &mut taken.commands)?;
         Ok(lost.records() == all)
     }
 
@@ -83,4 +73,53 @@ impl TakingBack<'_> {
         let holds = copy.holds().into_values().filter_map(|hold| hold.filter);
         holds.filter(|hold| with_eve(hold).takes_day(day) && pruned.iter().all(|gone| spared_it(gone, hold))).collect()
     }
+}
+
+/// Repeats a pruning that saw only the copy's first `shared` leaves, and saves the rest of that segment again.
+///
+/// One that cannot be read stays whole.
+pub(super) fn prune_shared_part(
+    copy: &mut Log,
+    files: &Source,
+    gone: &Pruned,
+    shared: u64,
+    done: &mut Vec<Command>,
+) -> io::Result<()> {
+    let mut others = copy.segments().to_vec();
+    let segment = copy.still_has(gone).map(|number| others.remove(number));
+    let segment = segment.filter(|segment| segment.leaves.start < shared && segment.naming.is_by_row());
+    let rest = segment.and_then(|segment| without(Lost::read((files.clone(), segment), shared)?, files, &others));
+    let Some(rest) = rest else { return Ok(()) };
+    let id = ObjectId::Segment(gone.leaves.start);
+    let archived = copy.catalogue().and_then(|catalogue| Some(catalogue.entries.get(&id)?.object.hash));
+    order(copy, Command::PruneAgain(gone.clone()), done)?;
+    archived.into_iter().try_for_each(|hash| order(copy, Command::Archive(Archival::LetStray(hash)), done))?;
+    append(copy, &rest, done).map(drop)
+}
+
+/// Takes out the records that these segments have from before their histories parted, or from an earlier restore.
+fn without(mut lost: Lost, files: &Source, segments: &[Segment]) -> Option<Lost> {
+    let Segment { leaves, day, naming, .. } = lost.segment.clone();
+    for own in segments.iter().filter(|own| own.day == day && own.pruned.is_none()) {
+        let overlaps = own.leaves.start < leaves.end && leaves.start < own.leaves.end;
+        if overlaps || [own.naming, naming].contains(&Naming::SavedAgain) {
+            let had = BTreeSet::<Hash>::from_iter(Lost::read((files.clone(), own.clone()), 0)?.leaves());
+            lost.retain(|_, record| !had.contains(&record.leaf()));
+        }
+    }
+    Some(lost)
+}
+
+/// Gives the records segments of their own, and returns how many receipts those have.
+fn append(copy: &mut Log, lost: &Lost, done: &mut Vec<Command>) -> io::Result<u64> {
+    let had = copy.segments().len();
+    if lost.records() > 0 {
+        if let Some(open) = copy.open_segment() {
+            order(copy, Command::Archive(Archival::Seal(open.leaves.start)), done)?;
+        }
+        let start = copy.tree().size;
+        lost.save(copy, done)?;
+        order(copy, Command::Archive(Archival::SavedAgain(start)), done)?;
+    }
+    Ok(copy.segments()[had..].iter().map(|segment| segment.receipts).sum())
 }

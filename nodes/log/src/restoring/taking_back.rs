@@ -8,7 +8,6 @@ use std::io;
 use std::sync::Arc;
 
 use alibi_records::receipts::Day;
-use alibi_replica::Machine;
 
 use super::histories::{Found, chosen, witnessed_row};
 use super::lost::Lost;
@@ -158,7 +157,7 @@ impl TakenBack {
         Ok(())
     }
 
-    pub(super) fn order(&mut self, copy: &mut Log, command: Command) -> io::Result<()> {
-        copy.apply(command.clone()).map(|_| self.commands.push(command))
+    fn order(&mut self, copy: &mut Log, command: Command) -> io::Result<()> {
+        super::order(copy, command, &mut self.commands)
     }
 }

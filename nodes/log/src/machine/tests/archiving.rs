@@ -540,6 +540,23 @@ async fn of_a_pruned_day_a_restore_saves_again_only_what_was_held_at_the_prune()
     .await;
 }
 
+#[tokio::test]
+async fn a_dropped_segment_that_a_restore_prunes_in_part_stays_in_the_stores_for_the_next_restore() {
+    let (orders, mut copies) = (orders_after_pruning().await, [log_of(&[1, 6]).await, log_of(&[1, 6]).await]);
+    let stores = Stores::given_to(&mut copies[0]);
+    aside(|| {
+        for copy in &mut copies {
+            copy.apply(begin()).unwrap();
+            copy.seal();
+            stores.take_all(copy);
+        }
+        for copy in &mut copies {
+            carry_out(copy, Some(stores.open()), &orders, 0, Vec::new()).unwrap();
+            assert_eq!((clients_left(copy), stores.swept(copy)), (vec![6], vec![1]));
+        }
+    });
+}
+
 /// Such a copy reads back as any other does.
 #[tokio::test]
 #[should_panic(expected = "a known issue")]
