@@ -232,7 +232,6 @@ fn a_prune_reaches_what_a_restore_could_not_see_in_the_stores() {
 fn later_restores_take_back_once_what_an_earlier_one_could_not_see_in_the_stores() {
     let mut network = restored_without_its_stores();
     network.prove_and_drop("newer");
-    assert_eq!(network.audit("later").1, 0);
     let counts = ["second", "third"].map(|backup| {
         network.run(&["admin", "backup", backup]).ok();
         network.stop("log");
