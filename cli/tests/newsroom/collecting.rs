@@ -1,11 +1,12 @@
 //! Fetching replies beside another program, and up to her limit of Unproved round trips.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::io::Read;
 
 use alibi_base::Home;
 use alibi_client::Reporter;
 use alibi_client::mail::Mailbox;
+use rustix::fs::inotify;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::browser::Running;
@@ -75,12 +76,13 @@ fn checking_now_while_replies_are_being_fetched_lifts_no_later_stop() {
     ana.tab.shows("#asked", "Checking…");
     ana.tab.click("#ask");
     ana.tab.shows("#ask:enabled", "Check now");
+    let (watch, mut removed) = (inotify::init(inotify::CreateFlags::NONBLOCK).unwrap(), Vec::new());
+    inotify::add_watch(&watch, room.path("ana/mailbox"), inotify::WatchFlags::DELETE).unwrap();
     lossy.cut(false);
-    // A lifted stop that came again would be another file.
-    let stop = eventually("it stops", || fs::File::open(room.path("ana/mailbox/stopped")));
     ana.tab.shows("#asking", "Checking has stopped at your limit");
     eventually("the asking ends", || (!ana.tab.text("#mailbox").contains("Checking…")).then_some(()).ok_or(()));
-    assert_eq!(stop.metadata().unwrap().nlink(), 1, "the stop was lifted");
+    fs::File::from(watch).read_to_end(&mut removed).ok();
+    assert!(!String::from_utf8_lossy(&removed).contains("stopped"), "the stop was lifted");
 }
 
 /// The app asks as the command does: one bureau after another, here `lyon` first.
