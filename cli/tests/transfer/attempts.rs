@@ -279,8 +279,9 @@ fn an_attempt_in_a_shard_that_the_directory_has_forgotten_is_not_taken_for_none(
     assert_ne!(send(network, REPORTER, "renamed", &[]).1["earlier"]["sessions"], 0);
 }
 
-/// The earlier attempts that are found by one under 0.7.0's tag, by one under another spelling, and by one under the first.
-fn attempts_under_two_spellings() -> [u64; 3] {
+/// The earlier attempts that are found by one under 0.7.0's tag, by one under another spelling, by one under the first,
+/// and by one under the other spelling and another name.
+fn attempts_under_two_spellings() -> [u64; 4] {
     let bureau = Bureau::start();
     let network = &bureau.network;
     write_files(network, &["note"]);
@@ -290,10 +291,10 @@ fn attempts_under_two_spellings() -> [u64; 3] {
     let typed = alibi_proof::Policy { areas: sorted.areas.iter().rev().copied().collect(), ..sorted.clone() };
     let terms = (reporter.identity.seed(), &typed, None::<String>, measure(&b"note"[..]).unwrap().1);
     let released = alibi_records::receipts::ItemTag(*Hash::of("alibi item 1", &terms).0.first_chunk().unwrap());
-    let earlier = async |(policy, item): (&alibi_proof::Policy, _)| {
+    let earlier = async |(name, policy, item): (&str, &alibi_proof::Policy, _)| {
         let settings = Settings { policy: Some(policy.clone()), ..Settings::default() };
         let mut profile = alibi_client::Profile { item, ..reporter.profile(settings, None).unwrap() };
-        let upload = Upload::prepare(&[network.path("note")], &reporter, &mut profile, "inbox".into()).unwrap();
+        let upload = Upload::prepare(&[network.path(name)], &reporter, &mut profile, "inbox".into()).unwrap();
         let line = Line::new(alibi_client::Client::start(&reporter, profile).unwrap());
         upload.send(&line, |_| {}).await.unwrap();
         let earlier = upload.other_attempts(&line).await.unwrap();
@@ -301,19 +302,15 @@ fn attempts_under_two_spellings() -> [u64; 3] {
         earlier.sessions
     };
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let attempts = [(&typed, Some(released)), (&sorted, None), (&typed, None)];
+    fs::copy(network.path("note"), network.path("renamed")).unwrap();
+    let attempts =
+        [("note", &typed, Some(released)), ("note", &sorted, None), ("note", &typed, None), ("renamed", &sorted, None)];
     attempts.map(|it| runtime.block_on(earlier(it)))
 }
 
 #[test]
 fn an_attempt_counts_however_its_policy_was_typed_and_under_the_tag_that_a_release_gave_it() {
-    assert_eq!(attempts_under_two_spellings(), [0, 0, 2]);
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_attempt_by_a_release_counts_under_another_spelling_of_its_policy() {
-    assert_eq!(attempts_under_two_spellings()[1], 1, "a known issue");
+    assert_eq!(attempts_under_two_spellings(), [0, 1, 2, 3]);
 }
 
 #[test]

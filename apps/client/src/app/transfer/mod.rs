@@ -11,6 +11,7 @@ mod headway;
 mod line;
 pub mod proxy;
 pub(crate) mod record;
+mod released;
 mod tally;
 mod untagged;
 pub mod upload;

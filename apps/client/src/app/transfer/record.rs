@@ -21,6 +21,12 @@ pub struct Kept {
     pub sessions: BTreeSet<SessionId>,
     /// An inbox has had bytes of the item that no known attempt explains.
     pub lacks_an_attempt: bool,
+    /// Its tag is known to be that of every spelling of its policy.
+    #[serde(default)]
+    pub is_canonical: bool,
+    /// Those under which an inbox has had the same file from release 0.7.0.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub other_tags: BTreeSet<ItemTag>,
     /// For each choice of bureaus and service, where the item began to go, and so must end.
     pub bureaus: BTreeMap<String, String>,
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use alibi_base::{Hash, codec};
 use alibi_protocol::service::{Failure, Reply, Request, UPLOAD_PORT};
-use alibi_protocol::upload::{Answer, Ask, MARK, Manifest, UploadId, frame, read_frame};
+use alibi_protocol::upload::{Answer, Ask, MARK, Manifest, Recalled, UploadId, frame, read_frame};
 use alibi_records::receipts::{Attempts, ItemTag, MOST_ATTEMPTS, story_key};
 use alibi_stream::{Carrier, PIECE_BYTES, Stream, StreamError};
 use anyhow::{Context, anyhow};
@@ -27,7 +27,8 @@ use crate::app::transfer::carrying::{News, PATIENCE};
 use crate::app::transfer::contents::Contents;
 pub use crate::app::transfer::headway::Progress;
 use crate::app::transfer::headway::{Headway, SILENT};
-use crate::app::transfer::record::{self, Record};
+use crate::app::transfer::record::{self, Kept, Record};
+use crate::app::transfer::released::Spellings;
 use crate::app::transfer::untagged::Untagged;
 use crate::app::transfer::{Account, Line, Tally};
 use crate::{Bureaus, NoReply, Outlook, Profile, Refusal, Reporter};
@@ -53,8 +54,9 @@ pub struct Upload {
     choice: String,
     never_twice: bool,
     record: Mutex<Record>,
-    /// The tag that release 0.7.0 gave the file, by the policy as it was typed, if that is another.
-    as_typed: Option<(ItemTag, Record)>,
+    /// Whether its tag follows from the file and its terms.
+    is_canonical: bool,
+    spellings: Mutex<Spellings>,
     untagged: Mutex<Untagged>,
     /// What the inbox had of the file before this attempt.
     held_bytes: OnceLock<u64>,
@@ -106,11 +108,12 @@ impl Upload {
             let terms = (seed, policy, profile.story.as_deref().map(story_key), counted);
             ItemTag(*Hash::of("alibi item 1", &terms).0.first_chunk().expect("a hash is longer than a tag"))
         });
-        let as_typed = (profile.item.is_none() && as_typed != own)
-            .then(|| Record::open(&reporter.home, as_typed).map(|record| (as_typed, record)))
-            .transpose()?;
+        let is_spelled =
+            profile.item.is_none() && !(profile.policy.alliances.is_empty() && profile.policy.areas.is_empty());
         let item = *profile.item.get_or_insert(own);
         let (record, choice) = (Record::open(&reporter.home, item)?, record::choice(&service, &profile.bureaus));
+        let known = record.kept().other_tags.iter().copied().chain([as_typed]);
+        let spellings = is_spelled.then(|| Spellings::find(reporter, &manifest, own, known)).transpose()?;
         let fresh = || (secret(reporter, item, &manifest), None);
         let (secret, bureau) = untagged.resumed.take().unwrap_or_else(fresh);
         if let Some(bureau) = record.kept().bureaus.get(&choice).or(bureau.as_ref()) {
@@ -125,7 +128,8 @@ impl Upload {
             choice,
             never_twice,
             record,
-            as_typed,
+            is_canonical: item == own,
+            spellings: spellings.unwrap_or_default().into(),
             untagged,
             held_bytes: OnceLock::new(),
             is_handed_over: false.into(),
@@ -206,22 +210,23 @@ impl Upload {
     /// Asks the log about her other attempts at the file. Call it once the file is stored, so that it also finds those
     /// that a copy of her home made meanwhile, and before the line is closed.
     pub async fn other_attempts(&self, line: &Line) -> Option<Attempts> {
-        let known = |record: &Record| record.kept().sessions.iter().copied().take(MOST_ATTEMPTS + 2).collect();
+        let known = |kept: &Kept| kept.sessions.iter().copied().take(MOST_ATTEMPTS + 2).collect();
         let mut released = Attempts::default();
-        if let Some((item, record)) = &self.as_typed {
+        let found = self.spellings.lock().found.clone();
+        for (item, kept) in &found {
             let ask = async {
                 loop {
-                    match line.call(Request::Attempts { item: *item, known: known(record) }).await.ok()? {
+                    match line.call(Request::Attempts { item: *item, known: known(kept) }).await.ok()? {
                         Reply::Done => sleep(FIRST_WAIT).await,
                         reply => return codec::decode::<Attempts>(reply.cargo()).ok(),
                     }
                 }
             };
             released = timeout(LOG_PATIENCE, ask).await.ok()??;
-            released.is_partial |= record.kept().lacks_an_attempt;
+            released.is_partial |= kept.lacks_an_attempt;
         }
         // This comes last, since it answers only for the round trips before it.
-        let own = known(&self.record.lock());
+        let own = known(self.record.lock().kept());
         Some(timeout(LOG_PATIENCE, line.client().attempts(own)).await.ok()??.and(released))
     }
 
@@ -273,6 +278,7 @@ impl Upload {
             let recorded = self.record.lock().change(|kept| {
                 kept.bureaus.extend(bureau.map(|bureau| (self.choice.clone(), bureau)));
                 kept.sessions.insert(session);
+                kept.is_canonical |= self.is_canonical;
             });
             recorded.context("cannot record what is being sent").map_err(Setback::Final)?;
         }
@@ -294,7 +300,7 @@ impl Upload {
         guard: &Guard<impl Check>,
         told: &watch::Sender<Progress>,
     ) -> Result<String, Setback> {
-        let questions = self.untagged.lock().questions(self.id());
+        let questions = [self.untagged.lock().questions(self.id()), self.spellings.lock().questions()].concat();
         for uploads in questions.chunks(RECALLED_AT_ONCE) {
             inbox.write_all(&frame(&Ask::Recall { sha256: self.manifest.sha256, uploads: uploads.into() })).await?;
         }
@@ -305,7 +311,7 @@ impl Upload {
         loop {
             match next_answer(&mut inbox).await? {
                 Answer::Recalled(uploads) => {
-                    uploads.into_iter().for_each(|upload| self.untagged.lock().hear(upload));
+                    uploads.into_iter().for_each(|upload| self.hear(upload));
                     continue;
                 }
                 Answer::Stored(folder) => {
@@ -327,6 +333,15 @@ impl Upload {
                 other => return Err(other.into()),
             }
             inbox.write_all(&self.offer()).await?;
+        }
+    }
+
+    fn hear(&self, upload: Recalled) {
+        match self.spellings.lock().hear(upload.id) {
+            None => self.untagged.lock().hear(upload),
+            // An inbox whose folder fails says that of whatever it may have, so it counts only for now.
+            Some(_) if upload.has_more => {}
+            Some(tag) => _ = self.record.lock().change(|kept| _ = kept.other_tags.insert(tag)),
         }
     }
 
