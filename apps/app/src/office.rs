@@ -97,6 +97,7 @@ impl Office {
 
     /// Ends the outbox's wait, and shortens the mailbox's.
     pub fn hurry(&self) {
+        self.reporter().map(|reporter| Outbox::of(&reporter).end_rests()).ok();
         self.tend_now.notify_one();
         self.expect_replies.notify_one();
     }

@@ -187,6 +187,19 @@ fn an_item_that_waits_for_long_does_not_use_up_the_attempts_that_can_be_counted(
 }
 
 #[test]
+fn an_item_that_keeps_failing_at_a_sound_inbox_rests_until_she_resumes_it() {
+    let room = Newsroom::start();
+    let item = room.seal("--message news");
+    let attempts = room.path(&format!("ana/outbox/{item}/attempts"));
+    fs::write(&attempts, [b'\n'; 500]).unwrap();
+    room.run("outbox --home ana").fails(1, "it is tried more rarely");
+    assert_eq!(attempts.metadata().unwrap().len(), 500);
+    room.seal("--message other");
+    room.until("outbox --home ana", |told| told["items"][1]["state"]["is"] == "stored");
+    room.succeed("outbox --home ana --resume");
+}
+
+#[test]
 fn nothing_is_posted_without_a_message_that_was_to_come_or_with_an_area_that_was_to_be_avoided() {
     let room = Newsroom::start();
     let area = r#"{"type": "Polygon", "coordinates": [[[170, -45], [173, -45], [173, -43], [170, -45]]]}"#;

@@ -318,6 +318,11 @@ impl Entry {
         self.folder.join(ATTEMPTS).metadata().map_or(0, |about| about.len())
     }
 
+    /// `None` if her clock has gone back.
+    pub fn since_attempt(&self) -> Option<Duration> {
+        self.folder.join(ATTEMPTS).metadata().ok()?.modified().ok()?.elapsed().ok()
+    }
+
     pub fn note_attempt(&self) {
         let file = File::options().append(true).create(true).mode(0o600).open(self.folder.join(ATTEMPTS));
         file.and_then(|mut file| file.write_all(b"\n")).ok();
@@ -354,6 +359,11 @@ impl Entry {
     pub fn remove(self) -> io::Result<()> {
         discard(&self.folder)
     }
+}
+
+/// Lets the next attempt be made at once, however many there have been.
+pub fn end_rest(folder: &Path) {
+    File::open(folder.join(ATTEMPTS)).and_then(|file| file.set_modified(SystemTime::UNIX_EPOCH)).ok();
 }
 
 pub fn contents(folder: &Path, reporter: &Reporter) -> anyhow::Result<Contents> {

@@ -15,7 +15,7 @@ use tokio::task::spawn_blocking;
 
 use super::asking::{Counter, Spent, Unjudged, disowned, in_session, is_cleared, is_spent, masthead};
 use super::entry::{self, Entry, TURN_POLL, UNASKED, UNJUDGED};
-use super::sending::{Attempt, Wanted};
+use super::sending::{Attempt, Resting, Wanted};
 use super::{
     Facts, Fetched, Host, Interrupted, Item, Mailbox, News, State, Stuck, pause, roster, set_mark, unless_stopped,
 };
@@ -122,11 +122,17 @@ impl<'a> Outbox<'a> {
     /// Lets the items go on that stopped at her `--stop-after`, and the asking after those that are stored.
     pub fn resume(&self) -> anyhow::Result<()> {
         self.ids()?.into_iter().try_for_each(|id| self.mark(id, UNASKED, false))?;
+        self.end_rests()?;
         self.change_all(|item| {
             if item.state == State::Stopped {
                 item.state = State::Waiting { trouble: None };
             }
         })
+    }
+
+    /// Has each item tried at its next turn, however often it has failed.
+    pub fn end_rests(&self) -> anyhow::Result<()> {
+        self.ids().map(|ids| ids.iter().for_each(|id| entry::end_rest(&self.folder.join(id.to_string()))))
     }
 
     /// Refuses a name that is no bureau's. It asks the network only about one that she has not heard of.
@@ -276,6 +282,7 @@ impl<'a> Outbox<'a> {
                 },
                 Err(why) if why.is::<Wanted>() => is_well = false,
                 Err(why) if matches!(why.downcast_ref(), Some(Stuck::Stopped)) => _ = delayed(host, item, why)?,
+                Err(why) if why.is::<Resting>() => is_well = delayed(host, item, why).map(|_| false)?,
                 Err(why) => refused.push((item.terms.clone(), delayed(host, item, why)?)),
             }
         }

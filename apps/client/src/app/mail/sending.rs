@@ -1,5 +1,7 @@
 //! One attempt to have a bureau store one item, in a session of its own.
 
+use std::time::Duration;
+
 use alibi_protocol::mail::{self, Search};
 use alibi_protocol::service::{Reply, Request};
 use alibi_records::masthead::{Masthead, SignedMasthead};
@@ -16,6 +18,8 @@ use crate::transfer::{Account, Line, Tally};
 use crate::{Bureaus, Profile, Refusal, Reporter, Unfinished};
 
 const UNHEEDING_ATTEMPTS: u64 = 10;
+/// After so many, each attempt waits half a minute longer than the last. Those that can be counted then last for 150 days.
+const RESTLESS_ATTEMPTS: u64 = 60;
 
 /// An attempt that ended with the item in a majority of its bureau's stores.
 pub struct Sent {
@@ -45,6 +49,10 @@ pub enum Stuck {
 #[derive(Debug, thiserror::Error)]
 #[error("you are changing or removing it")]
 pub struct Wanted;
+
+#[derive(Debug, thiserror::Error)]
+#[error("after so many attempts it is tried more rarely; `alibi outbox --resume` tries it now")]
+pub struct Resting;
 
 impl Sent {
     pub fn facts(&self) -> Facts {
@@ -81,11 +89,14 @@ impl<H: Host> Attempt<'_, H> {
     }
 
     /// Only so many attempts at an item can be counted. So one that keeps failing makes the next only once a session that
-    /// names no item has found an editor, and an inbox that can store.
+    /// names no item has found an editor, and an inbox that can store. If it still fails, it rests ever longer.
     async fn connect_when_worthwhile(&self) -> anyhow::Result<(Line, Profile)> {
         let item = self.entry.item();
         if self.entry.attempts() < UNHEEDING_ATTEMPTS {
             return self.connect_as_chosen(true).await;
+        }
+        if self.entry.since_attempt().is_some_and(|time| time < rest_after(self.entry.attempts())) {
+            return Err(Resting.into());
         }
         let look = async |line: Line| {
             editors(&line, self.reporter, &item.story).await?;
@@ -214,10 +225,14 @@ impl<H: Host> Attempt<'_, H> {
 
     /// The note is only for her to read, so a home that cannot be written may lose it.
     pub fn note(&mut self, why: &anyhow::Error) {
-        if !why.is::<Interrupted>() && !why.is::<Wanted>() {
+        if !why.is::<Interrupted>() && !why.is::<Wanted>() && !why.is::<Resting>() {
             self.entry.change(|item| item.state = State::Waiting { trouble: Some(format!("{why:#}")) }).ok();
         }
     }
+}
+
+fn rest_after(attempts: u64) -> Duration {
+    Duration::from_secs(30 * attempts.saturating_sub(RESTLESS_ATTEMPTS))
 }
 
 async fn editors(line: &Line, reporter: &Reporter, story: &str) -> anyhow::Result<(SignedMasthead, Masthead)> {
