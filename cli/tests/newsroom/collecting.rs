@@ -87,8 +87,7 @@ fn checking_now_while_replies_are_being_fetched_lifts_no_later_stop() {
 
 /// The app asks as the command does: one bureau after another, here `lyon` first.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_large_reply_holds_back_no_short_one_at_another_bureau() {
+fn a_large_reply_holds_back_no_short_one_at_another_bureau() {
     let room = crate::bureaus::with_lyon();
     fs::write(room.path("film"), noise(1, 4_000_000)).unwrap();
     let [far, near] = ["lyon", "paris"].map(|bureau| room.seal(&format!("--message news --bureau {bureau}")));
@@ -106,7 +105,7 @@ fn known_issue_a_large_reply_holds_back_no_short_one_at_another_bureau() {
         came.sort_by_key(fs::Metadata::len);
         <[_; 2]>::try_from(came).or(Err(ran))
     });
-    assert!(short.modified().unwrap() < large.modified().unwrap(), "a known issue");
+    assert!(short.modified().unwrap() < large.modified().unwrap());
 }
 
 #[test]

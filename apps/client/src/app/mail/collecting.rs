@@ -4,7 +4,7 @@
 //! bureau has left. So any bureau that is down is a failure. What her home knows only decides whether one is
 //! to which she can prove no way.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File, TryLockError};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
@@ -54,12 +54,16 @@ pub struct Collected {
     roster: Option<roster::Roster>,
     /// The bureaus at which she has reason to expect a reply, or which have listed one that she lacks.
     expected: Vec<String>,
+    /// The bureaus that have replies which were left, each with the size of the smallest.
+    left: BTreeMap<String, u64>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Errand {
     /// Only notes whether the bureau has a reply that she lacks.
     Look,
+    /// Leaves any reply of over one span until the other bureaus have been asked.
+    FetchShort,
     Fetch,
 }
 
@@ -114,7 +118,9 @@ impl Mailbox<'_> {
                         .await;
                 }
                 if !looks_first || collected.expected.contains(&name) && !collected.has_stopped {
-                    outcome = self.keep_collecting(profile, Errand::Fetch, &mut collected, host).await;
+                    let is_last = due.is_empty() && collected.left.is_empty() && !(has_rest && known.names().len() > 1);
+                    let errand = if is_last { Errand::Fetch } else { Errand::FetchShort };
+                    outcome = self.keep_collecting(profile, errand, &mut collected, host).await;
                 }
                 failed.extend(outcome.err().map(|why| (name, why)));
             }
@@ -133,6 +139,13 @@ impl Mailbox<'_> {
             }
             let allowed = collected.roster.iter().flat_map(|roster| roster.outside(&profile.policy));
             due.extend(allowed.filter(|name| !expected.contains(name)));
+        }
+        for (_, name) in BTreeSet::from_iter(collected.left.iter().map(|(name, size)| (*size, name.clone()))) {
+            if !collected.has_stopped {
+                let profile = Profile { bureaus: Bureaus::one(&name), ..profile.clone() };
+                let outcome = self.keep_collecting(profile, Errand::Fetch, &mut collected, host).await;
+                failed.extend(outcome.err().map(|why| (name, why)));
+            }
         }
         let may_be_anywhere = has_chosen || expected.is_empty() || expected.iter().any(|name| collected.has_left(name));
         for (name, why) in failed {
@@ -215,6 +228,10 @@ impl Mailbox<'_> {
                 tried.insert(held.file);
                 collected.expected.push(name.clone());
                 if errand == Errand::Look {
+                    break;
+                }
+                if errand == Errand::FetchShort && held.size > SPAN_BYTES {
+                    collected.left.insert(name.clone(), held.size);
                     break;
                 }
                 let Some(_turn) = self.take_turn(held.label.id).await? else {
