@@ -10,6 +10,7 @@ const PART_BYTES = 4 << 20;
 /** A browser allows six connections. */
 const PARTS_AT_ONCE = 4;
 const MOST_NAMED = 20;
+const NUMBER = / \(\d+\)(?=(\.[^.]*){0,2}$)/;
 
 const form = byId("compose", HTMLFormElement);
 const [story, message] = [byId("story", HTMLInputElement), byId("message", HTMLTextAreaElement)];
@@ -93,18 +94,31 @@ async function filesOf(entry, path, empty) {
   }
 }
 
+/** @param {string[]} paths @param {string} kind */
+function named(paths, kind) {
+  const more = paths.length > MOST_NAMED ? ` and ${count(paths.length - MOST_NAMED, `other ${kind}`)}` : "";
+  return paths.slice(0, MOST_NAMED).map((path) => `“${path}”`).join(", ") + more;
+}
+
 /** @param {FileSystemEntry[]} entries */
 async function addDropped(entries) {
   const failures = [];
-  for (const entry of entries) {
+  // Chromium calls the second `a.jpg` of one drop `a (1).jpg`, and hides its true name.
+  const names = new Set(entries.map((entry) => entry.name));
+  const plain = (/** @type {FileSystemEntry} */ { name }) => name.replace(NUMBER, "");
+  const numbered = entries.filter((entry) => entry.isFile && plain(entry) !== entry.name && names.has(plain(entry)));
+  // She cannot tell which it took for the first, so that one is left out too.
+  const unsure = new Set(numbered.flatMap((entry) => [plain(entry), entry.name]));
+  if (unsure.size) {
+    failures.push(`Left out, since your browser numbers files of one name: ${named([...unsure], "file")}. Add these with “Choose files”, or in separate drops`);
+  }
+  for (const entry of entries.filter((entry) => !unsure.has(entry.name))) {
     /** @type {string[]} A browser shows a folder that she may list but not enter as empty, so only she can tell. */
     const empty = [];
     const files = await filesOf(entry, entry.name, empty).catch(() => null);
     if (files?.length && empty.some((path) => !doubted.has(path))) {
       empty.sort().forEach((path) => doubted.add(path));
-      const named = empty.slice(0, MOST_NAMED).map((path) => `“${path}”`).join(", ");
-      const more = empty.length > MOST_NAMED ? ` and ${count(empty.length - MOST_NAMED, "other folder")}` : "";
-      failures.push(`“${entry.name}” was left out: your browser finds nothing in ${named}${more}. If that is right, drop it again. If not, you lack permission to enter there`);
+      failures.push(`“${entry.name}” was left out: your browser finds nothing in ${named(empty, "folder")}. If that is right, drop it again. If not, you lack permission to enter there`);
     } else if (files?.length) attached.add(files.sort((a, b) => (a.path < b.path ? -1 : 1)));
     else failures.push(`“${entry.name}” was left out: ${files ? "there is no file in it" : "not all of it can be read, or a name in it is not UTF-8. Pack it into an archive"}`);
   }

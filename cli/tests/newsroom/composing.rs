@@ -160,8 +160,7 @@ fn a_folder_is_refused_if_she_cannot_enter_a_part_of_it_but_goes_once_she_says_t
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_two_files_of_one_name_keep_it_when_they_are_dropped_together() {
+fn no_dropped_file_goes_under_a_name_that_the_browser_gave_it() {
     let room = Newsroom::start();
     for card in ["one", "two"] {
         fs::create_dir(room.path(card)).and_then(|()| fs::write(room.path(card).join("a.jpg"), card)).unwrap();
@@ -169,10 +168,14 @@ fn known_issue_two_files_of_one_name_keep_it_when_they_are_dropped_together() {
     let mut ana = open(&room);
     ana.tab.fill("#story", STORY);
     ana.tab.drop_on("#drop", &[&room.path("one/a.jpg"), &room.path("two/a.jpg")]);
+    ana.tab.shows("#compose [role=alert]", "your browser numbers files of one name: “a.jpg”, “a (1).jpg”");
+    ana.tab.drop_on("#drop", &[&room.path("one/a.jpg")]);
+    ana.tab.until("document.getElementById('attached').children.length === 1");
+    ana.tab.drop_on("#drop", &[&room.path("two/a.jpg")]);
     ana.tab.until("document.getElementById('attached').children.length === 2");
     ana.tab.click("#post");
     ana.tab.shows("#items .standing", "Delivered to paris");
     let files = crate::files_under(&room.path("edna-items").join(&room.fetch_all("edna")[0]).join("files"));
     assert_eq!(files.len(), 2);
-    assert!(files.iter().all(|path| path.ends_with("a.jpg")), "a known issue: {files:?}");
+    assert!(files.iter().all(|path| path.ends_with("a.jpg")), "{files:?}");
 }
