@@ -109,6 +109,25 @@ fn a_large_reply_holds_back_no_short_one_at_another_bureau() {
 }
 
 #[test]
+fn a_long_download_gives_way_to_a_short_reply_that_has_come_at_another_bureau() {
+    let room = crate::bureaus::with_lyon();
+    let far = room.seal("--message news --bureau lyon");
+    leave_a_large_reply(&room);
+    let has = |ending: &str| {
+        files_under(&room.path("ana/mailbox")).into_iter().find(|it| it.extension() == Some(ending.as_ref())).ok_or(())
+    };
+    let lossy = Link::start();
+    let _fetching = Running::start(lossy.attach(&mut room.network.command(&["replies", "--home", "ana"])));
+    eventually("the download begins", || has("partial"));
+    room.network.signal("inbox", Signal::STOP);
+    room.reply(&far, "urgent");
+    // A download gives way once it has lasted for so long.
+    std::thread::sleep(std::time::Duration::from_secs(30));
+    room.network.signal("inbox", Signal::CONT);
+    assert!(eventually("a reply comes", || has("sealed")).metadata().unwrap().len() < 1_000_000);
+}
+
+#[test]
 fn trying_an_item_now_lifts_no_stop_of_replies() {
     let (room, link) = (Newsroom::start(), Link::start());
     room.seal("--message sent");

@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::process::Command;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 
 use alibi_net::seam::{Frame, Seam, VARIABLE};
 use tokio::net::UdpSocket;
@@ -22,6 +22,8 @@ pub struct Link {
 #[derive(Default)]
 struct State {
     is_cut: AtomicBool,
+    /// A cut ends as a packet leaves for this address.
+    mends_for: OnceLock<SocketAddr>,
     /// Up, and down.
     offered: [AtomicU64; 2],
     lost: AtomicU64,
@@ -53,6 +55,10 @@ impl Link {
         self.state.is_cut.store(is_cut, SeqCst);
     }
 
+    pub fn mend_for(&self, address: SocketAddr) {
+        self.state.mends_for.set(address).unwrap();
+    }
+
     pub fn lost(&self) -> u64 {
         self.state.lost.load(SeqCst)
     }
@@ -82,6 +88,7 @@ async fn carry_up(near: Arc<UdpSocket>, state: Arc<State>) {
                     far_ends.entry(hers).or_insert(far)
                 }
             };
+            state.is_cut.fetch_and(state.mends_for.get() != Some(&frame.to.into()), SeqCst);
             if state.passes(0) {
                 far.send_to(packet, frame.to).await.ok();
             }

@@ -1,6 +1,6 @@
 //! Her commands, while her app runs.
 
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::process::Command;
 
 use alibi_base::{Identity, files};
@@ -81,6 +81,27 @@ fn a_new_invitation_with_only_forbidden_relays_gets_her_back_once_she_agrees_ane
     room.run(&join).fails(1, "--start-anywhere");
     room.run(&format!("{join} --start-anywhere")).ok();
     room.succeed("send note --home ana");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_join_that_begins_with_her_link_down_shows_no_forbidden_relay_her_address() {
+    let (room, link) = (Newsroom::start(), crate::link::Link::start());
+    let relay = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let mut forbidden: Contacts = files::read_toml(&room.path("ana/contacts.toml")).unwrap();
+    for (peer, place) in &mut forbidden.volunteers {
+        (peer.key, peer.address) = (Identity::generate().public(), relay.local_addr().unwrap());
+        *place = SAMOA.parse().unwrap();
+    }
+    let network = files::read_toml(&room.path("ana/network.toml")).unwrap();
+    let invitation = Invitation::new(&Identity::generate(), network, forbidden).to_string();
+    link.cut(true);
+    link.mend_for(relay.local_addr().unwrap());
+    link.attach(&mut room.network.command(&["join", &invitation, "--home", "ana", "--start-anywhere"]))
+        .output()
+        .unwrap();
+    relay.set_nonblocking(true).unwrap();
+    assert!(relay.recv(&mut [0; 2048]).is_err(), "a known issue");
 }
 
 #[test]

@@ -14,6 +14,7 @@ use std::time::Duration;
 use alibi_parcel::{Unopened, make_folder};
 use alibi_protocol::mail::{self, Answer, Ask, Held, ItemId, SPAN_BYTES, Search};
 use alibi_protocol::service::Failure;
+use alibi_protocol::upload::UploadId;
 use alibi_stream::StreamError;
 use anyhow::{Context, anyhow};
 use tokio::task::spawn_blocking;
@@ -24,7 +25,7 @@ use super::entry::TURN_POLL;
 use super::mailbox::open;
 use super::proved::Unbrought;
 use super::{Fetched, Host, Interrupted, Mailbox, pause, roster, unless_stopped};
-use crate::transfer::Tally;
+use crate::transfer::{Line, Tally};
 use crate::{Bureaus, Profile, Refusal, Settings};
 
 /// Spans that are asked for before the one in hand has come.
@@ -56,6 +57,8 @@ pub struct Collected {
     expected: Vec<String>,
     /// The bureaus that have replies which were left, each with the size of the smallest.
     left: BTreeMap<String, u64>,
+    /// Those of the expected bureaus that answered when they were last asked.
+    answered: BTreeSet<String>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -217,61 +220,10 @@ impl Mailbox<'_> {
         collected: &mut Collected,
         host: &impl Host,
     ) -> anyhow::Result<()> {
-        let (never_twice, lacks_roster) = (profile.policy.never_twice, collected.roster.is_none());
+        let never_twice = profile.policy.never_twice;
         let (name, stop_after) = (profile.bureaus.to_string(), profile.stop_after);
-        let line = unless_stopped(host, host.connect(self.reporter, profile)).await?;
-        let talk = async |counter: &mut Counter| {
-            let (mut all, mut tried) = (counter.list(Search::Mailbox(self.key())).await?, BTreeSet::new());
-            all.retain(|held| self.lacks(held.label.id));
-            while let Some(held) = &all.iter().filter(|it| !tried.contains(&it.file)).min_by_key(|it| it.size).copied()
-            {
-                tried.insert(held.file);
-                collected.expected.push(name.clone());
-                if errand == Errand::Look {
-                    break;
-                }
-                if errand == Errand::FetchShort && held.size > SPAN_BYTES {
-                    collected.left.insert(name.clone(), held.size);
-                    break;
-                }
-                let Some(_turn) = self.take_turn(held.label.id).await? else {
-                    let id = held.label.id;
-                    collected.troubles.push(anyhow!("your app or another command is still fetching the reply {id}"));
-                    continue;
-                };
-                if !self.lacks(held.label.id) {
-                    collected.new.push(held.label.id);
-                    continue;
-                }
-                // A shorter reply may have come meanwhile.
-                if self.fetch_spans(counter, held, LIST_EVERY).await?.metadata()?.len() < held.size {
-                    tried.remove(&held.file);
-                    all = counter.list(Search::Mailbox(self.key())).await?;
-                    all.retain(|held| self.lacks(held.label.id));
-                    continue;
-                }
-                let mut opened = self.download(counter, held).await?;
-                if matches!(opened, Err(Unopened::Damaged)) {
-                    counter.ask(&Ask::Inspect(held.file)).await?;
-                    counter.answer(READ_PATIENCE).await?;
-                    if counter.list(Search::Mailbox(self.key())).await?.contains(held) {
-                        opened = self.download(counter, held).await?;
-                    }
-                }
-                match opened.with_context(|| format!("the reply {} does not open", held.label.id)) {
-                    Ok(()) => collected.new.push(held.label.id),
-                    Err(why) => collected.troubles.push(why),
-                }
-            }
-            Ok(())
-        };
-        let learn = async {
-            if lacks_roster {
-                collected.roster = roster::ask(&line).await.ok();
-            }
-            Ok(())
-        };
-        let outcome = unless_stopped(host, async { tokio::try_join!(learn, Counter::visit(&line, talk)) }).await;
+        let line = unless_stopped(host, host.connect(self.reporter, profile.clone())).await?;
+        let outcome = self.fetch_all(&line, profile, errand, collected, host).await;
         line.client().hush();
         // She may end the program while it waits for the log.
         if is_spent(&line, stop_after) {
@@ -286,6 +238,95 @@ impl Mailbox<'_> {
         collected.may_be_exposed |= may_expose(&tally, never_twice);
         collected.tallies.push(tally);
         outcome.and(closed.map_err(Into::into))
+    }
+
+    /// A long download gives way to any shorter reply that has come meanwhile, here or at a bureau that has answered.
+    async fn fetch_all(
+        &self,
+        line: &Line,
+        profile: Profile,
+        errand: Errand,
+        collected: &mut Collected,
+        host: &impl Host,
+    ) -> anyhow::Result<()> {
+        let (name, mut tried) = (profile.bureaus.to_string(), BTreeSet::new());
+        loop {
+            let mut roster = collected.roster.take();
+            let learn = async {
+                if roster.is_none() {
+                    roster = roster::ask(line).await.ok();
+                }
+                Ok(())
+            };
+            let talk =
+                async |counter: &mut Counter| self.fetch_some(counter, &name, errand, &mut tried, collected).await;
+            let outcome = unless_stopped(host, async { tokio::try_join!(learn, Counter::visit(line, talk)) }).await;
+            collected.roster = roster;
+            if outcome?.1 {
+                collected.answered.extend(collected.expected.contains(&name).then_some(name));
+                return Ok(());
+            }
+            if errand != Errand::Fetch {
+                continue;
+            }
+            // The download waits for these, so that it makes none of their round trips late.
+            for other in Vec::from_iter(collected.answered.extract_if(.., |other| *other != name)) {
+                anyhow::ensure!(!is_spent(line, profile.stop_after), Spent);
+                let profile = Profile { bureaus: Bureaus::one(&other), ..profile.clone() };
+                Box::pin(self.collect_by(profile, Errand::FetchShort, collected, host)).await.ok();
+                anyhow::ensure!(!collected.has_stopped, Spent);
+            }
+        }
+    }
+
+    /// Fetches the shortest first, and returns whether it is done. A long download makes it return before that.
+    async fn fetch_some(
+        &self,
+        counter: &mut Counter,
+        name: &str,
+        errand: Errand,
+        tried: &mut BTreeSet<UploadId>,
+        collected: &mut Collected,
+    ) -> anyhow::Result<bool> {
+        let mut all = counter.list(Search::Mailbox(self.key())).await?;
+        all.retain(|held| self.lacks(held.label.id));
+        while let Some(held) = &all.iter().filter(|it| !tried.contains(&it.file)).min_by_key(|it| it.size).copied() {
+            tried.insert(held.file);
+            collected.expected.push(name.into());
+            if errand == Errand::Look {
+                break;
+            }
+            if errand == Errand::FetchShort && held.size > SPAN_BYTES {
+                collected.left.insert(name.into(), held.size);
+                break;
+            }
+            let Some(_turn) = self.take_turn(held.label.id).await? else {
+                let id = held.label.id;
+                collected.troubles.push(anyhow!("your app or another command is still fetching the reply {id}"));
+                continue;
+            };
+            if !self.lacks(held.label.id) {
+                collected.new.push(held.label.id);
+                continue;
+            }
+            if self.fetch_spans(counter, held, LIST_EVERY).await?.metadata()?.len() < held.size {
+                tried.remove(&held.file);
+                return Ok(false);
+            }
+            let mut opened = self.download(counter, held).await?;
+            if matches!(opened, Err(Unopened::Damaged)) {
+                counter.ask(&Ask::Inspect(held.file)).await?;
+                counter.answer(READ_PATIENCE).await?;
+                if counter.list(Search::Mailbox(self.key())).await?.contains(held) {
+                    opened = self.download(counter, held).await?;
+                }
+            }
+            match opened.with_context(|| format!("the reply {} does not open", held.label.id)) {
+                Ok(()) => collected.new.push(held.label.id),
+                Err(why) => collected.troubles.push(why),
+            }
+        }
+        Ok(true)
     }
 
     /// `None` if another program goes on fetching that reply.
