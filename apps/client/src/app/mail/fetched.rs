@@ -27,6 +27,7 @@ use crate::{Profile, Reporter};
 
 /// Each item takes a round trip. Her next command goes on with the rest.
 const ASKING_TIME: Duration = Duration::from_secs(30);
+const MOST_NAMED: usize = 5;
 const UNASKED: &str = "cannot ask whether the proofs of your earlier items still hold";
 /// Marks that the items of release 0.7.0 have their notes too.
 const WHOLE: &str = "whole";
@@ -121,8 +122,10 @@ impl<'a> Fetched<'a> {
             }
         }
         for (policy, notes) in groups {
+            let named =
+                Vec::from_iter(notes.iter().take(MOST_NAMED).map(|note| format!("{:.8}", self.id_of(note)))).join(", ");
             let (profile, ask) = (Profile { policy, ..profile.clone() }, |line| self.ask(line, notes, disownings));
-            outcome = roster::at_any_bureau(self.reporter, profile, host, ask).await.and(outcome);
+            outcome = roster::at_any_bureau(self.reporter, profile, host, ask).await.context(named).and(outcome);
             if outcome.as_ref().is_err_and(|why| why.is::<Spent>()) {
                 break;
             }

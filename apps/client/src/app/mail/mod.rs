@@ -4,6 +4,7 @@ mod asking;
 mod collecting;
 mod entry;
 mod fetched;
+mod joining;
 mod mailbox;
 mod outbox;
 mod proved;
@@ -15,7 +16,6 @@ use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
 
-use alibi_proof::Policy;
 use alibi_records::masthead::Masthead;
 use anyhow::Context;
 
@@ -23,6 +23,7 @@ pub use asking::Unjudged;
 pub use collecting::Collected;
 pub use entry::{Facts, Item, State};
 pub use fetched::{Fallen, Fetched};
+use joining::forbid_also;
 pub use mailbox::{Mailbox, Reply};
 pub use outbox::{Listing, Outbox};
 pub use roster::ask as ask_for_roster;
@@ -81,12 +82,6 @@ async fn unless_stopped<T>(host: &impl Host, work: impl Future<Output = anyhow::
 
 async fn pause(host: &impl Host, time: Duration) -> Result<(), Interrupted> {
     tokio::time::timeout(time, host.stopped()).await.map_or(Ok(()), |()| Err(Interrupted))
-}
-
-fn forbid_also(policy: &mut Policy, other: &Policy) {
-    policy.never.extend(&other.never);
-    policy.areas.retain(|area| !other.areas.contains(area));
-    policy.areas.extend(&other.areas);
 }
 
 /// A mark is an empty file, so it needs no lock. One whose folder is gone is not needed.
