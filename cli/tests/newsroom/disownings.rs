@@ -175,3 +175,18 @@ fn a_sender_learns_of_the_disowning_of_an_item_that_left_her_outbox_under_releas
     room.run(&format!("outbox --home ana --remove {item}")).ok();
     assert_eq!(ids(&room.until("outbox --home ana", |told| told["unjudged"].is_null())["fallen"]), [""; 0]);
 }
+
+#[test]
+fn a_disowned_items_entry_has_only_the_fields_that_release_0_7_reads() {
+    let mut room = Newsroom::start();
+    rest_on_the_tower(&mut room);
+    let item = room.seal("--message news");
+    room.tend_outbox();
+    disown_the_tower(&room);
+    room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"]["content"] == "not_proved");
+    let entry: toml::Table =
+        alibi_base::files::read_toml(&room.path(&format!("ana/outbox/{item}/entry.toml"))).unwrap();
+    let released =
+        "format id story posted_ms files files_bytes sealed_to state tag body_bytes begun_at stored_as terms";
+    assert!(entry.keys().all(|key| released.split(' ').any(|it| it == key)), "{entry}");
+}

@@ -250,7 +250,7 @@ fn in_words(item: &Item) -> String {
         State::Waiting { trouble: None } => "waiting".to_owned(),
         State::Waiting { trouble: Some(why) } => format!("waiting: {why}"),
         State::Stopped => "stopped at your --stop-after; `alibi outbox --resume` lets it go on".to_owned(),
-        State::Stored { bureau, facts } => {
+        State::Stored { bureau, facts, .. } => {
             let stop = if item.is_unasked { format!("; {UNASKED}") } else { String::new() };
             format!("stored at {bureau}, for an editor to fetch; as last judged, {}{stop}", facts_in_words(facts))
         }

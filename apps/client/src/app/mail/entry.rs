@@ -46,6 +46,8 @@ pub const TURN_POLL: Duration = Duration::from_millis(50);
 const LET_GO_PATIENCE: Duration = Duration::from_secs(30);
 
 /// What the outbox shows of an item. The message and the files' names are only inside the seal.
+///
+/// Release 0.7.0, to which she may go back, refuses an entry with any further field outside its `state`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Item {
@@ -70,8 +72,6 @@ pub struct Item {
     pub(super) begun_at: Option<String>,
     /// The parcel that was last stored. An earlier one has the same label, but may be sealed only to editors who have left.
     pub(super) stored_as: Option<UploadId>,
-    /// Its facts from before an anchor that timed it was disowned, since the operator may correct that.
-    pub(super) undisowned: Option<Facts>,
     /// As they were when she posted it.
     pub(super) terms: Settings,
 }
@@ -84,7 +84,13 @@ pub enum State {
     /// Its session reached her `--stop-after`, so it does not go by itself.
     Stopped,
     /// No editor was known to have it, when its bureau was last asked.
-    Stored { bureau: String, facts: Facts },
+    Stored {
+        bureau: String,
+        facts: Facts,
+        /// Its facts from before an anchor that timed it was disowned, since the operator may correct that.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        undisowned: Option<Facts>,
+    },
 }
 
 /// Over all attempts at an item.
@@ -137,12 +143,16 @@ impl Item {
 
     /// Its state, with no more called Proved than is still known to be.
     pub fn state_to_show(&self) -> State {
-        let mut state = self.state.clone();
-        if let (State::Stored { facts, .. }, true) = (&mut state, self.is_unjudged) {
+        let State::Stored { bureau, mut facts, .. } = self.state.clone() else { return self.state.clone() };
+        if self.is_unjudged {
             let content = facts.content.given(false);
-            *facts = Facts { all_proved: false, content, content_proved: false, is_count_whole: false, ..*facts };
+            facts = Facts { all_proved: false, content, content_proved: false, is_count_whole: false, ..facts };
         }
-        state
+        State::Stored { bureau, facts, undisowned: None }
+    }
+
+    pub(super) fn undisowned(&self) -> Option<Facts> {
+        if let State::Stored { undisowned, .. } = self.state { undisowned } else { None }
     }
 
     pub fn policy(&self) -> Option<&Policy> {
@@ -207,7 +217,6 @@ impl Entry {
             body_bytes: body.metadata()?.len(),
             begun_at: None,
             stored_as: None,
-            undisowned: None,
             terms: Settings {
                 bureau: Some(profile.bureaus.to_string()),
                 max_unproved: profile.max_unproved,

@@ -324,9 +324,9 @@ impl<'a> Outbox<'a> {
                 true if standing.disowned.contains_key(&item.id) => News::Disowned,
                 true if standing.cleared.contains(&item.id) => {
                     let entry = Entry::take(&self.folder, item.id)?.filter(|it| it.item() == item);
-                    if let Some((mut entry, facts)) = entry.zip(item.undisowned) {
-                        let state = State::Stored { bureau: bureau.into(), facts };
-                        entry.change(|item| (item.state, item.undisowned) = (state, None))?;
+                    if let Some((mut entry, facts)) = entry.zip(item.undisowned()) {
+                        let state = State::Stored { bureau: bureau.into(), facts, undisowned: None };
+                        entry.change(|item| item.state = state)?;
                     }
                     continue;
                 }
@@ -339,15 +339,15 @@ impl<'a> Outbox<'a> {
             };
             match news {
                 News::Fetched => {
-                    let had_fallen = item.undisowned.is_some() && !standing.cleared.contains(&item.id);
+                    let had_fallen = item.undisowned().is_some() && !standing.cleared.contains(&item.id);
                     Fetched::of(self.reporter).note(item, had_fallen || standing.disowned.contains_key(&item.id))?;
                     entry.remove()?
                 }
                 News::Disowned => {
                     let facts = Facts::of(&standing.disowned[&item.id]);
                     entry.change(|item| {
-                        if let State::Stored { facts: shown, .. } = &mut item.state {
-                            item.undisowned.get_or_insert(std::mem::replace(shown, facts));
+                        if let State::Stored { facts: shown, undisowned, .. } = &mut item.state {
+                            undisowned.get_or_insert(std::mem::replace(shown, facts));
                         }
                     })?
                 }
@@ -394,7 +394,7 @@ impl<'a> Outbox<'a> {
         for item in items.iter().filter(|_| has_disownings) {
             match disowned(line, item.tag).await? {
                 Ok(Some(attempts)) => _ = standing.disowned.insert(item.id, attempts),
-                Ok(None) if item.undisowned.is_some() => {
+                Ok(None) if item.undisowned().is_some() => {
                     standing.cleared.extend(is_cleared(line, item.tag).await?.unwrap_or(false).then_some(item.id))
                 }
                 Ok(None) => {}

@@ -178,8 +178,8 @@ impl<H: Host> Attempt<'_, H> {
         self.entry.note_checked();
         let sent = Sent { account: upload.settle(&tally, earlier).0, bureau, tally, closed, earlier };
         self.entry.change(|item| {
-            item.state = State::Stored { bureau: sent.bureau.clone(), facts: sent.facts() };
-            (item.stored_as, item.undisowned) = (stored_as, None);
+            item.state = State::Stored { bureau: sent.bureau.clone(), facts: sent.facts(), undisowned: None };
+            item.stored_as = stored_as;
         })?;
         host.tell(self.entry.item(), News::Stored(&sent));
         Ok(sent)
