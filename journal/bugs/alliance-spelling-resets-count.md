@@ -12,4 +12,8 @@ A later independent test of 0.7.0's clients found it.
 
 **Cost.** One more round trip at the end of such a file, which needs an upgraded endpoint. Such an upload that 0.7.0 began starts again.
 
-**Left.** An attempt by 0.7.0 under another spelling cannot be found, since its tag is a hash of that spelling.
+**Another spelling under 0.7.0.** That attempt's tag is a hash of its spelling, and cannot be made again. But her home has a record under each tag, and an upload's id follows from its tag and its file. So the inbox is asked which of those ids it knows, and those tags are counted and kept. The same test shows it.
+This costs some false failures: under a policy with an alliance or an area, an attempt by 0.7.0 at the same file counts even if its policy or story was truly another.
+Trying likely spellings and orders was dropped on paper, since an alliance's name is free text.
+
+**Left.** Such an attempt is not found if the file had another name, or her home or this inbox has no record of it. Nothing then ties its tag to the file. To count every old tag would fail all her files for one Unproved round trip.

@@ -10,4 +10,4 @@ The independent test of the fixes to proofs and certificates found it.
 
 **Test.** The end of `a_sender_learns_that_an_anchor_which_timed_her_item_or_an_earlier_attempt_is_disowned`.
 
-**Cost.** One more round trip for such an item. Release 0.7.0 cannot read its entry meanwhile.
+**Cost.** One more round trip for such an item.

@@ -19,3 +19,12 @@ A single, rare call to the forbidden relays was dropped on paper. It would still
 The first replaces a test that wanted the filter to yield to silence. The way back has `a_new_invitation_with_only_forbidden_relays_gets_her_back_once_she_agrees_anew`.
 
 **Cost.** If all her allowed relays have left, she is refused despite her consent, until she gives `--via-landmark`, which then takes 12 s longer, or joins anew, which may take 24 s. If her own link is down for the first 12 s of a `join --start-anywhere`, forbidden relays may see her address although hers are up.
+
+**That stays open.** Until the first packet leaves for a forbidden relay, a dead link and dead relays look the same, and the link may come back for that very packet. `known_issue_a_join_that_begins_with_her_link_down_shows_no_forbidden_relay_her_address` does just that. None of these was built:
+
+| Option | Why not |
+|---|---|
+| A landmark's answer as a sign of her link | It shows the cooperative her address, and needs UDP. That is `--via-landmark`. |
+| The invitation's word that her relays have left | It names only a sample. |
+| Calling the forbidden relays for less long | It only makes the leak rarer, and leaves no time for TCP. |
+| Never calling them | That was the first mend, which shut her out where UDP is blocked. |

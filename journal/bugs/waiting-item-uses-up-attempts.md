@@ -12,4 +12,7 @@
 
 **Cost.** One more session for each later attempt.
 
-**Left.** An inbox with room for a message but not for the item still uses up attempts. The limit stays, since it bounds what one reporter can make the witnesses keep.
+**A nearly full inbox** has room for a message but not for the item, and still used them up in eight hours. So after 60 attempts, whatever failed them, each waits 30 s longer than the last. The thousandth then comes after 153 days. `--resume` and **Try now** end a wait. The test is `an_item_that_keeps_failing_at_a_sound_inbox_rests_until_she_resumes_it`.
+After a day of failures, an item can thus go 40 minutes later than it could have. Asking the inbox for room was dropped on paper: it needs a new question, and mends only one cause.
+
+**Left.** The limit stays, since it bounds what one reporter can make the witnesses keep.
