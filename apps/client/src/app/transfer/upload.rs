@@ -470,7 +470,8 @@ mod tests {
             choice: String::new(),
             never_twice: false,
             record: Record::open(&alibi_base::Home::new(home.path()), ITEM).unwrap().into(),
-            as_typed: None,
+            is_canonical: false,
+            spellings: Mutex::default(),
             untagged: Mutex::default(),
             held_bytes: OnceLock::new(),
         }
