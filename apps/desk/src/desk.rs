@@ -1,5 +1,6 @@
 //! An editor's home, and her line to the network.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -18,6 +19,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::bureau::Bureau;
+use crate::twice;
 
 pub(crate) const ABOUT: &str = "item.json";
 const DIRECTORY_TIME: Duration = Duration::from_secs(20);
@@ -27,7 +29,6 @@ pub struct Desk {
     pub(crate) home: Home,
     pub(crate) identity: Identity,
     pub(crate) network: Arc<Network>,
-    /// All that is here can be fetched again, but for her replies and the list of what she has dismissed.
     pub(crate) data: PathBuf,
     /// The newest list of disowned anchors that she has seen.
     disowned: PathBuf,
@@ -95,16 +96,25 @@ impl Desk {
     }
 
     pub(crate) fn ids(&self) -> anyhow::Result<Vec<ItemId>> {
-        alibi_parcel::ids_in(&self.data, ".json").with_context(|| self.data.display().to_string())
+        let ids = |ending| alibi_parcel::ids_in(&self.data, ending).with_context(|| self.data.display().to_string());
+        let copied = format!(".json.{}", twice::COPY);
+        Ok(BTreeSet::from_iter([ids(".json")?, ids(&copied)?].concat()).into_iter().collect())
     }
 
     /// One that cannot be read is made again by the next fetch, if a bureau still has the item.
     pub(crate) fn record(&self, id: ItemId) -> Option<Record> {
-        read_json(&self.data.join(format!("{id}.json"))).ok().flatten()
+        twice::read(&self.data.join(format!("{id}.json"))).ok().flatten()
     }
 
     pub(crate) fn keep(&self, record: &Record) -> anyhow::Result<()> {
-        write_json(&self.data.join(format!("{}.json", record.item.id)), record)
+        twice::write(&self.data.join(format!("{}.json", record.item.id)), record)
+    }
+
+    /// Gives each record that can be read both of its files.
+    pub(crate) async fn mend_records(&self) -> anyhow::Result<()> {
+        let desk = self.clone();
+        let mend = move || desk.ids()?.into_iter().filter_map(|id| desk.record(id)).try_for_each(|it| desk.keep(&it));
+        tokio::task::spawn_blocking(mend).await?
     }
 
     pub(crate) fn disowned(&self) -> anyhow::Result<Option<Disowned>> {
@@ -157,7 +167,10 @@ pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, B
     }
 }
 
+pub(crate) fn json_text(value: &impl Serialize) -> serde_json::Result<String> {
+    Ok(serde_json::to_string_pretty(value)? + "\n")
+}
+
 pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
-    let text = serde_json::to_string_pretty(value)? + "\n";
-    files::write_durably(path, text.as_bytes()).with_context(|| path.display().to_string())
+    files::write_durably(path, json_text(value)?.as_bytes()).with_context(|| path.display().to_string())
 }

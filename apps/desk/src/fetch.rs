@@ -122,6 +122,7 @@ impl Desk {
         report.troubles.extend(read.context("the log has not shown whether items are missing").err());
         report.troubles.extend(memory.save(self).err());
         drop(turn);
+        report.troubles.extend(self.mend_records().await.err());
         let mut stock = Stock::default();
         let expected = Vec::from_iter(memory.delivered.keys().copied());
         let listings = join_all(bureaus.iter().map(|bureau| list(bureau, stories.as_deref(), &expected))).await;

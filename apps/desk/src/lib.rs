@@ -17,6 +17,7 @@ mod remote;
 mod reply;
 mod stories;
 mod take;
+mod twice;
 mod watch;
 
 pub use alerts::Alert;

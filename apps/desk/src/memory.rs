@@ -14,22 +14,23 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::desk::{read_json, write_json};
-use crate::{Absence, Desk, Report};
+use crate::{Absence, Desk, Report, twice};
 
 const FILE: &str = "memory.json";
 pub const LOCK: &str = "lock";
 /// After an item's id, it names a file that outlasts the memory.
 const DISMISSED: &str = ".dismissed";
+const COPIED: &str = "its copy takes its place. Nothing is forgotten, but check this disk";
+const FORGOTTEN: &str = "it has no sound copy, so the log is read again. A missing item that the log has since pruned or \
+                         lost is no longer named";
 
 /// Only the fetch that meets the damage has this trouble.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "{why:#}. It is set aside as {aside}, and the log is read again. A missing item that the log has since pruned or lost \
-     is no longer named"
-)]
+#[error("{why:#}. It is set aside as {aside}, and {}", if *.has_copy { COPIED } else { FORGOTTEN })]
 pub struct SetAside {
     why: anyhow::Error,
     aside: PathBuf,
+    has_copy: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -59,19 +60,20 @@ pub struct Memory {
 
 impl Memory {
     fn of(desk: &Desk) -> anyhow::Result<Self> {
-        let mut memory: Self = read_json(&desk.data.join(FILE))?.unwrap_or_default();
+        let mut memory: Self = twice::read(&desk.data.join(FILE))?.unwrap_or_default();
         memory.dismissed.extend(alibi_parcel::ids_in(&desk.data, DISMISSED)?);
         Ok(memory)
     }
 
     /// One that cannot be read is set aside, and she is told what that costs.
     pub fn of_or_anew(desk: &Desk, troubles: &mut Vec<anyhow::Error>) -> anyhow::Result<Self> {
-        Self::of(desk).or_else(|why| {
-            let aside = desk.data.join(format!("damaged-{FILE}"));
-            std::fs::rename(desk.data.join(FILE), &aside).with_context(|| format!("{why:#}"))?;
-            troubles.push(SetAside { why, aside }.into());
-            Self::of(desk)
-        })
+        let (path, aside) = (desk.data.join(FILE), desk.data.join(format!("damaged-{FILE}")));
+        if let Err(why) = read_json::<Self>(&path) {
+            std::fs::rename(&path, &aside).with_context(|| why.to_string())?;
+            let has_copy = twice::read_copy::<Self>(&path).is_some();
+            troubles.push(SetAside { why: why.into(), aside, has_copy }.into());
+        }
+        Self::of(desk)
     }
 
     /// Notes how the fetch ended that began with this memory, beside what others have noted since.
@@ -87,7 +89,7 @@ impl Memory {
     }
 
     pub fn save(&self, desk: &Desk) -> anyhow::Result<()> {
-        write_json(&desk.data.join(FILE), self)
+        twice::write(&desk.data.join(FILE), self)
     }
 
     pub fn attempts_at(&self, item: ItemMark) -> Vec<SessionId> {

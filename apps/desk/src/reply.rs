@@ -48,9 +48,10 @@ impl Desk {
     /// After a failure the same words and files go as the same reply, so she gets them once.
     pub async fn reply(&self, typed: &str, sources: Sources, bureau: Option<&str>) -> anyhow::Result<Replied> {
         let id = ItemId::pick(typed, self.ids()?, "that you have fetched")?;
-        let Record { item, mailbox, .. } = self
-            .record(id)
-            .context("its record is damaged; `alibi desk fetch` makes it again if a bureau has the item")?;
+        let Record { item, mailbox, .. } = self.record(id).context(
+            "its record is damaged; `alibi desk fetch` makes it again if a bureau has the item. Otherwise answer \
+             another item of hers",
+        )?;
         let Connection { newsroom, bureaus, .. } = self.connect(vec![item.sender_key]).await?;
         ensure!(newsroom.editor.edits(&item.story), "this key no longer has the story {:?}", item.story);
         ensure!(

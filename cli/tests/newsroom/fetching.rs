@@ -25,6 +25,12 @@ fn lose<const N: usize>(room: &mut Newsroom) -> [String; N] {
     items
 }
 
+fn damage_with_its_copy(room: &Newsroom, name: &str) {
+    for ending in ["json", "json.copy"] {
+        fs::write(room.path(&format!("edna/data/desk/{name}.{ending}")), [0; 512]).unwrap();
+    }
+}
+
 #[test]
 fn a_damaged_memory_keeps_no_item_from_her_and_undoes_no_dismissal() {
     let mut room = Newsroom::start();
@@ -32,7 +38,7 @@ fn a_damaged_memory_keeps_no_item_from_her_and_undoes_no_dismissal() {
     room.run(&format!("desk dismiss --home edna {dismissed}")).ok();
     let new = room.seal("--message news");
     room.tend_outbox();
-    fs::write(room.path("edna/data/desk/memory.json"), [0; 512]).unwrap();
+    damage_with_its_copy(&room, "memory");
     room.run("desk fetch --home edna --out edna-items").fails(1, "memory.json");
     let told = room.fetch("edna");
     assert_eq!([ids(&told["items"]), ids(&told["absent"])], [[new], [missing]]);
@@ -46,7 +52,7 @@ fn an_item_whose_record_is_damaged_and_that_has_left_the_stores_stays_listed_and
     room.fetch_all("edna");
     room.tend_outbox();
     room.reply(&item, "thanks");
-    fs::write(room.path(&format!("edna/data/desk/{item}.json")), [0; 512]).unwrap();
+    damage_with_its_copy(&room, &item);
     wipe(&mut room);
     assert_eq!(room.fetch_all("edna"), [item]);
     assert_eq!(room.replies(), ["thanks"]);
@@ -133,11 +139,13 @@ fn known_issue_a_fetch_does_not_wait_for_an_item_that_the_page_is_writing_to_its
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_item_whose_record_is_damaged_and_that_has_left_the_stores_can_be_answered() {
+fn an_item_whose_record_is_damaged_and_that_has_left_the_stores_can_be_answered() {
     let mut room = Newsroom::start();
     let item = room.seal("--message news");
     room.tend_outbox();
+    room.fetch_all("edna");
+    // Release 0.7.0 made no copy.
+    fs::remove_file(room.path(&format!("edna/data/desk/{item}.json.copy"))).ok();
     room.fetch_all("edna");
     fs::write(room.path(&format!("edna/data/desk/{item}.json")), [0; 512]).unwrap();
     wipe(&mut room);
@@ -145,7 +153,8 @@ fn known_issue_an_item_whose_record_is_damaged_and_that_has_left_the_stores_can_
     let ran = room.run_until(&format!("desk reply --home edna {item} thanks"), |ran| {
         ran.code == Some(0) || ran.err.contains("its record is damaged")
     });
-    assert!(ran.code == Some(0), "a known issue: {}", ran.err);
+    assert!(ran.code == Some(0), "{}", ran.err);
+    assert_eq!(room.replies(), ["thanks"]);
 }
 
 /// The items that edna's fetches call absent, before her memory is damaged and after.
@@ -156,25 +165,24 @@ fn absent_across_damage(room: &Newsroom) -> [Vec<String>; 2] {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_damaged_memory_undoes_no_dismissal_by_release_0_7() {
+fn a_damaged_memory_undoes_no_dismissal_by_release_0_7() {
     let mut room = Newsroom::start();
     let [item] = lose(&mut room);
     room.run(&format!("desk dismiss --home edna {item}")).ok();
     // That release noted it only in the memory.
     fs::remove_file(room.path(&format!("edna/data/desk/{item}.dismissed"))).unwrap();
+    fs::remove_file(room.path("edna/data/desk/memory.json.copy")).ok();
     let [before, after] = absent_across_damage(&room);
     assert_eq!(before, [""; 0]);
-    assert_eq!(after, before, "a known issue");
+    assert_eq!(after, before);
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_damaged_memory_hides_no_missing_item_that_the_log_has_pruned() {
+fn a_damaged_memory_hides_no_missing_item_that_the_log_has_pruned() {
     let mut room = Newsroom::start();
     let missing = lose::<1>(&mut room);
     room.prune_the_whole_log();
     let [before, after] = absent_across_damage(&room);
     assert_eq!(before, missing);
-    assert_eq!(after, before, "a known issue");
+    assert_eq!(after, before);
 }
