@@ -21,7 +21,8 @@ use crate::certify::Certifier;
 use crate::desk::{Connection, newsroom};
 use crate::folder::Folder;
 use crate::memory::{self, Memory};
-use crate::take::{Copies, Taken, Taker, UnderWay};
+use crate::take::{Copies, Taken, Taker};
+use crate::under_way::{Left, UnderWay};
 use crate::{Absence, Absent, Desk, Facts, Item, Stranded, Unreached};
 
 const ITEMS_AT_ONCE: usize = 8;
@@ -92,7 +93,7 @@ impl Desk {
     /// Writes each item of her stories as `out/ID/`, unless that is there, and tells of each that is new.
     ///
     /// Only then, with the item on her disk, does its bureau get the word on which its sender drops her copy.
-    /// Fetches may run side by side, and wait for each other only over the same item in the same folder.
+    /// Fetches may run side by side, and wait for each other only briefly, over the same item in the same folder.
     pub async fn fetch(&self, out: &Path, tell: impl FnMut(&Fetched)) -> anyhow::Result<Report> {
         self.fetch_beside(None, out, tell).await
     }
@@ -132,7 +133,7 @@ impl Desk {
             );
         }
 
-        let (taker, stock) = (&Taker { desk: self.clone(), out: out.into(), under_way }, &stock);
+        let (taker, stock) = (&Taker::new(self, out, under_way), &stock);
         let mut wanted = Vec::from_iter(stock.copies.clone());
         // An item that has left the stores may still lack its certificate.
         let only_here = self.ids()?.into_iter().filter(|id| !stock.copies.contains_key(id) && taker.has(*id));
@@ -154,9 +155,9 @@ impl Desk {
             Ok::<_, ItemId>((id, confirmed, before, word, taken, folder))
         });
         let mut takes = stream::iter(Vec::from_iter(takes)).buffer_unordered(ITEMS_AT_ONCE);
-        let mut others = Vec::new();
+        let (mut others, mut left) = (Vec::new(), Vec::new());
         while let Some(outcome) = takes.next().await {
-            let outcome = outcome.map_err(|id| report.troubles.push(anyhow!("the item {id} is still on its way")));
+            let outcome = outcome.map_err(|id| left.push(id));
             let Ok((id, confirmed, before, word, taken, folder)) = outcome else { continue };
             report.troubles.extend(
                 confirmed.with_context(|| format!("the sender of {id} is not yet told that you have it")).err(),
@@ -186,6 +187,7 @@ impl Desk {
             }
         }
         drop(takes);
+        report.troubles.extend((!left.is_empty()).then(|| Left(left).into()));
         report.items.sort_by_key(|fetched| (fetched.item.written_ms, fetched.item.id));
 
         report.absent = stock.absent(&memory, taker);

@@ -18,6 +18,7 @@ mod reply;
 mod stories;
 mod take;
 mod twice;
+mod under_way;
 mod watch;
 
 pub use alerts::Alert;

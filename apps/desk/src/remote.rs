@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Seek, SeekFrom};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use alibi_protocol::mail::{Answer, Ask, Held, SPAN_BYTES};
@@ -17,6 +18,8 @@ const SPANS_AHEAD: u64 = 8;
 pub struct Remote {
     bureau: Arc<Bureau>,
     held: Held,
+    /// Reading fails once this file has appeared.
+    until: Option<PathBuf>,
     runtime: Handle,
     position: u64,
     /// The span that was last read from, after its number.
@@ -25,11 +28,14 @@ pub struct Remote {
 }
 
 impl Remote {
-    pub fn new(bureau: Arc<Bureau>, held: Held) -> Self {
-        Self { bureau, held, runtime: Handle::current(), position: 0, in_hand: None, coming: BTreeMap::new() }
+    pub fn new(bureau: Arc<Bureau>, held: Held, until: Option<PathBuf>) -> Self {
+        Self { bureau, held, until, runtime: Handle::current(), position: 0, in_hand: None, coming: BTreeMap::new() }
     }
 
     fn fetch(&mut self, number: u64) -> io::Result<Vec<u8>> {
+        if self.until.as_ref().is_some_and(|path| path.exists()) {
+            return Err(io::Error::other("another fetch has written it"));
+        }
         for next in number..self.held.size.div_ceil(SPAN_BYTES).min(number + SPANS_AHEAD) {
             let (bureau, Held { label, file, .. }) = (self.bureau.clone(), self.held);
             let ask = Ask::ReadItem { story: label.shelf, file, offset: next * SPAN_BYTES };

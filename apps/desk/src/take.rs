@@ -1,8 +1,8 @@
 //! Fetching one item into its folder.
 
-use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,17 +12,16 @@ use alibi_protocol::mail::{Ask, Held, ItemId, Shelf};
 use alibi_protocol::upload::UploadId;
 use alibi_verify::Listing;
 use anyhow::Context;
-use tokio::sync::Mutex;
-use tokio::task::{JoinHandle, spawn_blocking};
-use tokio::time::timeout;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
 
 use crate::bureau::Bureau;
 use crate::desk::{ABOUT, Record, write_json};
 use crate::remote::Remote;
+use crate::under_way::{POLL, UnderWay};
 use crate::{Desk, Item};
 
 const LONG: Duration = Duration::from_secs(10);
-const MOST_LEFT: usize = 8;
 
 pub type Copies = Vec<(Arc<Bureau>, Held)>;
 
@@ -41,41 +40,50 @@ pub enum Taken {
 pub struct Taker {
     pub desk: Desk,
     pub out: PathBuf,
-    /// With none, a fetch waits for every item.
-    pub under_way: Option<UnderWay>,
+    /// With none, a fetch waits for every item. Otherwise it waits until this time.
+    under_way: Option<(UnderWay, Instant)>,
 }
 
-/// Long downloads, which each of the page's fetches leaves to the next, so that they hold up no later item.
-pub type UnderWay = Arc<Mutex<BTreeMap<ItemId, JoinHandle<anyhow::Result<Taken>>>>>;
-
 impl Taker {
-    /// The right to write in this item's folder.
-    pub async fn turn(&self, id: ItemId) -> anyhow::Result<File> {
-        let folder = Hash::of_parts(&[self.out.canonicalize()?.as_os_str().as_encoded_bytes()]);
-        self.desk.turn(&format!("{id}-{folder:.16}.lock")).await.context("another fetch may be writing it")
+    pub fn new(desk: &Desk, out: &Path, under_way: Option<UnderWay>) -> Self {
+        Self { desk: desk.clone(), out: out.into(), under_way: under_way.map(|it| (it, Instant::now() + LONG)) }
     }
 
-    /// `None` if it is left under way.
+    fn lock_name(&self, of: impl Display) -> anyhow::Result<String> {
+        let folder = Hash::of_parts(&[self.out.canonicalize()?.as_os_str().as_encoded_bytes()]);
+        Ok(format!("{of}-{folder:.16}.lock"))
+    }
+
+    /// The right to write this item's certificate.
+    pub async fn turn(&self, id: ItemId) -> anyhow::Result<File> {
+        self.desk.turn(&self.lock_name(format!("{id}.certificate"))?).await.context("another fetch may be writing it")
+    }
+
+    /// Spares her line a second download, unless the other fetch is long over it. That one may be paused, or never end.
+    async fn give_way(&self, id: ItemId) -> anyhow::Result<File> {
+        let (path, deadline) = (self.desk.data.join(self.lock_name(id)?), Instant::now() + LONG);
+        let lock = File::create(&path).with_context(|| path.display().to_string())?;
+        while lock.try_lock().is_err() && Instant::now() < deadline {
+            sleep(POLL).await;
+        }
+        Ok(lock)
+    }
+
+    /// `None` if it is left to the next fetch.
     pub async fn take(&self, id: ItemId, copies: &Copies) -> Option<anyhow::Result<Taken>> {
-        let (taker, copies) = (self.clone(), copies.clone());
-        let take = async move { taker.take_any(id, &copies).await };
-        let Some(under_way) = &self.under_way else { return Some(take.await) };
-        let mut task = under_way.lock().await.remove(&id).unwrap_or_else(|| tokio::spawn(take));
-        loop {
-            if let Ok(ended) = timeout(LONG, &mut task).await {
-                return Some(ended.unwrap_or_else(|why| Err(why.into())));
+        let (taker, own) = (self.clone(), copies.clone());
+        let take = async move { taker.take_any(id, &own).await };
+        match (&self.under_way, copies.first()) {
+            (Some((under_way, deadline)), Some((_, held))) if !self.has(id) || under_way.has(id).await => {
+                under_way.outcome(id, held.size, take, *deadline).await
             }
-            let mut left = under_way.lock().await;
-            if left.values().filter(|other| !other.is_finished()).count() < MOST_LEFT {
-                left.insert(id, task);
-                return None;
-            }
+            _ => Some(take.await),
         }
     }
 
     /// An item has several parcels if it went to several bureaus, or was sealed again for new editors.
     async fn take_any(&self, id: ItemId, copies: &Copies) -> anyhow::Result<Taken> {
-        let _turn = if self.has(id) { None } else { Some(self.turn(id).await?) };
+        let _lock = if self.has(id) || copies.is_empty() { None } else { Some(self.give_way(id).await?) };
         if let Some(record) = self.desk.record(id).filter(|_| self.has(id)) {
             return Ok(Taken::Hers { item: record.item, fetched: Some(record.fetched), is_new: false });
         }
@@ -101,13 +109,25 @@ impl Taker {
         failure.map_or(Ok(Taken::Others(others)), Err)
     }
 
-    pub fn has(&self, id: ItemId) -> bool {
-        self.out.join(id.to_string()).join(ABOUT).exists()
+    fn about(&self, id: ItemId) -> PathBuf {
+        self.out.join(id.to_string()).join(ABOUT)
     }
 
+    pub fn has(&self, id: ItemId) -> bool {
+        self.about(id).exists()
+    }
+
+    /// Of two downloads into one folder the slower fails, and then needs only the parcel's cover.
     async fn open(&self, bureau: &Arc<Bureau>, held: Held) -> anyhow::Result<Taken> {
-        let (taker, name, remote) = (self.clone(), bureau.name.clone(), Remote::new(bureau.clone(), held));
-        spawn_blocking(move || taker.unpack(remote, held, name)).await?
+        loop {
+            let awaited = Some(self.about(held.label.id)).filter(|about| !about.exists());
+            let remote = Remote::new(bureau.clone(), held, awaited.clone());
+            let (taker, name) = (self.clone(), bureau.name.clone());
+            let taken = spawn_blocking(move || taker.unpack(remote, held, name)).await?;
+            if taken.is_ok() || !awaited.is_some_and(|about| about.exists()) {
+                return taken;
+            }
+        }
     }
 
     fn unpack(&self, remote: Remote, held: Held, bureau: String) -> anyhow::Result<Taken> {

@@ -2,11 +2,9 @@
 
 use std::fs::{self, File};
 use std::path::PathBuf;
-use std::time::Duration;
 
-use crate::browser::Running;
 use crate::common::eventually;
-use crate::{Newsroom, files_under, ids};
+use crate::{Newsroom, files_under, ids, noise};
 
 fn wipe(room: &mut Newsroom) {
     room.network.kill("inbox");
@@ -58,6 +56,20 @@ fn an_item_whose_record_is_damaged_and_that_has_left_the_stores_stays_listed_and
     assert_eq!(room.replies(), ["thanks"]);
 }
 
+/// No download ends while the page's folder is locked. Returns the lock.
+fn start_stuck_page(room: &mut Newsroom) -> File {
+    let slow = fs::create_dir(room.path("slow")).and_then(|()| File::open(room.path("slow"))).unwrap();
+    slow.lock().unwrap();
+    room.network.spawn("page", &["desk", "app", "--home", "edna", "--out", "slow", "--no-browser"]);
+    slow
+}
+
+/// It is there once a download of the item has begun.
+fn lock_of(room: &Newsroom, item: &str) -> Option<PathBuf> {
+    let is_its_lock = |path: &PathBuf| path.to_str().unwrap().contains(&format!("{item}-"));
+    files_under(&room.path("edna/data/desk")).into_iter().find(is_its_lock)
+}
+
 /// How many of the page's items wait for a lock.
 fn begun(room: &Newsroom) -> usize {
     let (locks, pid) = (fs::read_to_string("/proc/locks").unwrap(), format!(" {} ", room.network.pid("page")));
@@ -69,22 +81,35 @@ fn await_begun(room: &Newsroom, count: usize) {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_nine_long_downloads_hold_up_no_later_item_on_the_page() {
+fn nine_long_downloads_hold_up_no_later_item_on_the_page() {
     let mut room = Newsroom::start();
     for number in 0..9 {
         room.seal(&format!("--message {number}"));
     }
     room.tend_outbox();
-    let slow = fs::create_dir(room.path("slow")).and_then(|()| File::open(room.path("slow"))).unwrap();
-    slow.lock().unwrap();
-    room.network.spawn("page", &["desk", "app", "--home", "edna", "--out", "slow", "--no-browser"]);
+    let _slow = start_stuck_page(&mut room);
     await_begun(&room, 9);
     let later = room.seal("--message later");
     room.tend_outbox();
-    std::thread::sleep(Duration::from_secs(35));
-    let is_its_lock = |path: &PathBuf| path.to_str().unwrap().contains(&format!("{later}-"));
-    assert!(files_under(&room.path("edna/data/desk")).iter().any(is_its_lock), "a known issue");
+    eventually("it is begun", || lock_of(&room, &later).ok_or(()));
+}
+
+#[test]
+fn a_message_passes_more_long_downloads_than_the_page_runs_at_once_and_all_arrive() {
+    let mut room = Newsroom::start();
+    fs::write(room.path("large"), noise(1, 50_000)).unwrap();
+    let mut items = Vec::from_iter((0..17).map(|number| room.seal(&format!("--message {number} large"))));
+    room.tend_outbox();
+    let slow = start_stuck_page(&mut room);
+    await_begun(&room, 16);
+    items.push(room.seal("--message later"));
+    room.tend_outbox();
+    await_begun(&room, 17);
+    assert!(lock_of(&room, &items[17]).is_some());
+    drop(slow);
+    for item in items {
+        eventually("it arrives", || room.path(&format!("slow/{item}/certificate.json")).metadata());
+    }
 }
 
 #[test]
@@ -92,10 +117,7 @@ fn a_fetch_that_is_long_over_one_item_holds_up_no_other_item_or_command() {
     let mut room = Newsroom::start();
     let ([missing], first) = (lose(&mut room), room.seal("--message first"));
     room.tend_outbox();
-    // No item can be begun in a folder that is locked.
-    let slow = fs::create_dir(room.path("slow")).and_then(|()| File::open(room.path("slow"))).unwrap();
-    slow.lock().unwrap();
-    room.network.spawn("page", &["desk", "app", "--home", "edna", "--out", "slow", "--no-browser"]);
+    let slow = start_stuck_page(&mut room);
     await_begun(&room, 1);
 
     let second = room.seal("--message second");
@@ -108,34 +130,21 @@ fn a_fetch_that_is_long_over_one_item_holds_up_no_other_item_or_command() {
     assert_eq!(ids(&room.succeed("desk fetch --home edna --out slow")["items"]), [first, second]);
 }
 
-/// The page itself leaves such an item to its next fetch after 10 s.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_fetch_does_not_wait_for_an_item_that_the_page_is_writing_to_its_folder() {
+fn a_fetch_does_not_wait_for_an_item_that_the_page_is_writing_to_its_folder() {
     let room = Newsroom::start();
     let large = room.seal("--message large");
     room.tend_outbox();
     room.fetch_all("edna");
     // This is how the page leaves things during a download.
     fs::remove_dir_all(room.path(&format!("edna-items/{large}"))).unwrap();
-    let is_its_lock = |path: &PathBuf| path.to_str().unwrap().contains(&format!("{large}-"));
-    let turn = File::open(files_under(&room.path("edna/data/desk")).into_iter().find(is_its_lock).unwrap()).unwrap();
+    let turn = File::open(lock_of(&room, &large).unwrap()).unwrap();
     turn.lock().unwrap();
 
-    let other = room.path(&format!("edna-items/{}", room.seal("--message other")));
+    let other = room.seal("--message other");
     room.tend_outbox();
-    let mut fetch = eventually("a fetch has the other item", || {
-        let mut fetch =
-            Running::start(&mut room.network.command(&["desk", "fetch", "--home", "edna", "--out", "edna-items"]));
-        eventually("it fetches", || {
-            (other.exists() || fetch.child.try_wait().unwrap().is_some()).then_some(()).ok_or(())
-        });
-        other.exists().then_some(fetch).ok_or(())
-    });
-    std::thread::sleep(Duration::from_secs(12));
-    let has_ended = fetch.child.try_wait().unwrap().is_some();
-    fetch.child.kill().unwrap();
-    assert!(has_ended, "a known issue");
+    let told = room.fetch("edna");
+    assert_eq!((ids(&told["items"]), told["ok"] == true), (vec![large, other], true), "{told}");
 }
 
 #[test]

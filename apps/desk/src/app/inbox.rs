@@ -9,11 +9,11 @@ use alibi_records::receipts::story_key;
 use serde::Serialize;
 use tokio::sync::Notify;
 use tokio::sync::watch::Sender;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::folder::Folder;
 use crate::memory::SetAside;
-use crate::take::UnderWay;
+use crate::under_way::{Left, UnderWay};
 use crate::watch::unix_ms;
 use crate::{Absent, Desk, Fetched, Report, Stranded};
 
@@ -63,13 +63,19 @@ impl Inbox {
     pub async fn keep_fetching(&self, wanted: &Notify) {
         let under_way = UnderWay::default();
         loop {
+            let began = Instant::now();
             self.list.send_modify(|list| list.is_fetching = true);
             let tell = |new: &Fetched| self.list.send_modify(|list| list.add(new));
             let report =
                 async { self.desk.reopened()?.fetch_beside(Some(under_way.clone()), &self.out, tell).await }.await;
-            let is_answered = report.as_ref().is_ok_and(|report| report.troubles.is_empty());
+            let pause = match report.as_ref().map(|report| &report.troubles[..]) {
+                Ok([]) => FETCH_EVERY,
+                // Only a fetch begins the downloads that wait for room.
+                Ok(all) if all.iter().any(|why| why.is::<Left>()) => RETRY_AFTER.saturating_sub(began.elapsed()),
+                _ => RETRY_AFTER,
+            };
             self.list.send_modify(|list| list.take(report));
-            timeout(if is_answered { FETCH_EVERY } else { RETRY_AFTER }, wanted.notified()).await.ok();
+            timeout(pause, wanted.notified()).await.ok();
         }
     }
 }
