@@ -3,6 +3,7 @@
 //! A checked file leaves `partial/` alone, for a new folder, so nothing that has its old one open can reach it. That
 //! folder is made whole in `checked/`, and is never touched again once it has appeared in `files/`.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::MetadataExt;
@@ -24,22 +25,61 @@ const WAIT: Duration = Duration::from_millis(150);
 
 type Outcome = Result<Answer, Unfit>;
 
+/// Those that are running.
+pub type Checks = HashMap<UploadId, Arc<Check>>;
+
+/// A check that a sender waits for, and whether her own offer began it.
+pub type Awaited = (Arc<Check>, bool);
+
 #[derive(Default)]
 pub struct Check {
-    read_bytes: Arc<AtomicU64>,
+    pub read_bytes: Arc<AtomicU64>,
     outcome: Mutex<Option<Outcome>>,
     ended: Condvar,
 }
 
 impl Check {
+    /// Does the work on a thread of its own. Until that ends it is among the `checks`, which the caller has `locked`.
+    pub fn start(
+        checks: &Arc<Mutex<Checks>>,
+        locked: &mut Checks,
+        id: UploadId,
+        work: impl FnOnce(&Self) -> Outcome + Send + 'static,
+    ) -> io::Result<Awaited> {
+        let check = Arc::<Self>::default();
+        let (checks, running) = (checks.clone(), check.clone());
+        std::thread::Builder::new().spawn(move || {
+            let outcome = work(&running);
+            checks.lock().remove(&id);
+            running.end(outcome);
+        })?;
+        locked.insert(id, check.clone());
+        Ok((check, true))
+    }
+
+    /// What to tell the sender, and what she still waits for.
+    pub fn answer((check, is_own): Awaited) -> Result<(Answer, Option<Awaited>), Unfit> {
+        Ok(match check.wait() {
+            // It may have found this before she asked, so the next offer tries again.
+            Ok(Ok(Answer::Refused(_) | Answer::Missing { .. })) if !is_own => (Answer::Checking(0), None),
+            Ok(outcome) => (outcome?, None),
+            Err(read_bytes) => (Answer::Checking(read_bytes), Some((check, is_own))),
+        })
+    }
+
+    /// Reading it shows the sender that the check goes on.
+    pub fn counted(&self, source: impl Read) -> impl Read {
+        Counted(source, &self.read_bytes)
+    }
+
     /// Its outcome, if that comes soon.
-    pub fn wait(&self) -> Result<Outcome, u64> {
+    fn wait(&self) -> Result<Outcome, u64> {
         let mut outcome = self.outcome.lock();
         self.ended.wait_while_for(&mut outcome, |outcome| outcome.is_none(), WAIT);
         outcome.clone().ok_or_else(|| self.read_bytes.load(Relaxed))
     }
 
-    pub fn end(&self, outcome: Outcome) {
+    fn end(&self, outcome: Outcome) {
         *self.outcome.lock() = Some(outcome);
         self.ended.notify_all();
     }
@@ -111,7 +151,7 @@ impl Check {
             || path.metadata().map(|it| it.is_file().then_some((it.ino(), it.len(), it.mtime(), it.mtime_nsec())));
         let Some(before) = look()? else { return Ok(None) };
         let file = File::open(&path)?;
-        let is_whole = measure(Counted(&file, &self.read_bytes))? == (manifest.size, manifest.sha256);
+        let is_whole = measure(self.counted(&file))? == (manifest.size, manifest.sha256);
         Ok((is_whole && look()? == Some(before)).then_some(file))
     }
 }
@@ -138,9 +178,9 @@ fn publish(folders: &Folders, id: UploadId) -> io::Result<()> {
     Ok(())
 }
 
-struct Counted<'a>(&'a File, &'a AtomicU64);
+pub struct Counted<'a, R>(pub R, pub &'a AtomicU64);
 
-impl Read for Counted<'_> {
+impl<R: Read> Read for Counted<'_, R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.0.read(buffer).inspect(|count| _ = self.1.fetch_add(*count as u64, Relaxed))
     }

@@ -1,6 +1,5 @@
 //! The uploads in one folder: which are let in, and which are being checked.
 
-use std::collections::HashMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -9,16 +8,17 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use crate::abandoned::{self, KEPT, MOST_UPLOADS, SAFE};
-use crate::check::{self, Check};
+use crate::check::{self, Awaited, Check, Checks};
 use crate::disk::{Folders, RESERVED_BYTES, Unfit, free_bytes, make_folder};
 use crate::partial::{self, unless_gone};
 use crate::stores::Stores;
+use crate::uploads::Place;
 use alibi_protocol::upload::{Answer, Manifest, UploadId};
 
-const MAX_RANGES: usize = 128;
 /// Room is kept for all that an upload lacks, until it has been idle for this long. No connection lasts through that.
 const BOOKED_FOR: Duration = Duration::from_secs(600);
 const NO_ROOM: &str = "its disk has no room for the file";
+pub const TOO_MANY: &str = "it has too many unfinished uploads";
 
 #[derive(Clone)]
 pub struct Files {
@@ -28,46 +28,9 @@ pub struct Files {
     checks: Arc<Mutex<Checks>>,
 }
 
-/// Those that are running.
-type Checks = HashMap<UploadId, Arc<Check>>;
-
-/// A check that a sender waits for, and whether her own offer began it.
-pub type Awaited = (Arc<Check>, bool);
-
 impl Files {
     pub fn new(folders: Folders, stores: Stores) -> Self {
         Self { folders, stores, checks: Arc::default() }
-    }
-
-    pub fn store(&self) -> usize {
-        self.folders.store
-    }
-
-    pub fn offer(
-        &self,
-        id: UploadId,
-        manifest: &Manifest,
-        awaited: Option<Awaited>,
-    ) -> Result<(Answer, Option<Awaited>), Unfit> {
-        // This also shows a folder that has hung under a check.
-        if !self.folders.root.try_exists()? {
-            make_folder(&self.folders.root)?;
-        }
-        let (check, is_own) = match awaited {
-            Some(awaited) => awaited,
-            None => match unless_gone(self.check_if_whole(id, manifest.clone()))? {
-                Some(Ok(check)) => check,
-                Some(Err(refusal @ Answer::Refused(_))) => return Err(Unfit(refusal)),
-                Some(Err(answer)) => return Ok((answer, None)),
-                None => return Ok((Answer::Unknown, None)),
-            },
-        };
-        Ok(match check.wait() {
-            // A store may have failed it before she asked, so the next offer tries again.
-            Ok(Ok(Answer::Refused(_))) if !is_own => (Answer::Checking(0), None),
-            Ok(outcome) => (outcome?, None),
-            Err(read_bytes) => (Answer::Checking(read_bytes), Some((check, is_own))),
-        })
     }
 
     /// The file's check, or the answer if it is not ready for one.
@@ -82,15 +45,9 @@ impl Files {
         {
             return Ok(Err(answer));
         }
-        let check = Arc::<Check>::default();
-        let (files, running) = (self.clone(), check.clone());
-        std::thread::Builder::new().spawn(move || {
-            let outcome = running.run(&files.folders, &files.stores, id, &manifest);
-            files.checks.lock().remove(&id);
-            running.end(outcome);
-        })?;
-        checks.insert(id, check.clone());
-        Ok(Ok((check, true)))
+        let files = self.clone();
+        Check::start(&self.checks, &mut checks, id, move |it| it.run(&files.folders, &files.stores, id, &manifest))
+            .map(Ok)
     }
 
     /// Makes room for an upload, and says what it lacks. `None` if it has every piece.
@@ -98,16 +55,15 @@ impl Files {
         let folder = self.folders.upload(id);
         let found = partial::find(&folder, manifest)?;
         let is_new = found.is_none();
-        let mut pieces = found.unwrap_or_else(|| std::iter::once(0..manifest.pieces()).collect());
-        let lacking: u64 = pieces.iter().map(|range| manifest.span(range.clone())).map(|at| at.end - at.start).sum();
+        let pieces = found.unwrap_or_else(|| std::iter::once(0..manifest.pieces()).collect());
+        let lacking = partial::bytes_in(manifest, &pieces);
         if is_new || lacking > 0 && abandoned::idleness(&folder) >= BOOKED_FOR / 2 {
             if let Some(lack) = self.make_room(&folder, lacking, checks)? {
                 return Ok(Some(Answer::Refused(lack.into())));
             }
             if is_new { partial::begin(&folder, manifest) } else { partial::touch(&folder) }?;
         }
-        pieces.truncate(MAX_RANGES);
-        Ok((lacking > 0).then(|| Answer::Missing { pieces, held_bytes: manifest.size - lacking }))
+        Ok(partial::missing(manifest, pieces))
     }
 
     /// Gives up stale uploads until this one's `bytes` fit, or else says what is lacking.
@@ -123,7 +79,7 @@ impl Files {
         loop {
             let lack = match self.free_bytes()? >= needed {
                 true if count < MOST_UPLOADS => return Ok(None),
-                true => "it has too many unfinished uploads",
+                true => TOO_MANY,
                 false => NO_ROOM,
             };
             let Some((_, upload)) = stale.next().filter(|_| !is_hopeless) else { return Ok(Some(lack)) };
@@ -134,9 +90,37 @@ impl Files {
     fn free_bytes(&self) -> io::Result<u64> {
         free_bytes(&self.folders.root)
     }
+}
+
+impl Place for Files {
+    fn store(&self) -> usize {
+        self.folders.store
+    }
+
+    fn offer(
+        &self,
+        id: UploadId,
+        manifest: &Manifest,
+        awaited: Option<Awaited>,
+    ) -> Result<(Answer, Option<Awaited>), Unfit> {
+        // This also shows a folder that has hung under a check.
+        if !self.folders.root.try_exists()? {
+            make_folder(&self.folders.root)?;
+        }
+        let awaited = match awaited {
+            Some(awaited) => awaited,
+            None => match unless_gone(self.check_if_whole(id, manifest.clone()))? {
+                Some(Ok(check)) => check,
+                Some(Err(refusal @ Answer::Refused(_))) => return Err(Unfit(refusal)),
+                Some(Err(answer)) => return Ok((answer, None)),
+                None => return Ok((Answer::Unknown, None)),
+            },
+        };
+        Check::answer(awaited)
+    }
 
     /// Stores the files that a crash left checked, and gives up the uploads that have had their time.
-    pub fn sweep(&self) -> io::Result<()> {
+    fn sweep(&self) -> io::Result<()> {
         let checks = self.checks.lock();
         let checked = abandoned::by_idleness(&self.folders.all_checked())?;
         let mut unchecked = checked.iter().filter_map(|(_, folder)| idle_id(folder, &checks));
@@ -146,11 +130,11 @@ impl Files {
         stale.try_for_each(|(_, upload)| give_up(upload, &checks).map(drop))
     }
 
-    pub fn discard(&self, id: UploadId) -> io::Result<()> {
+    fn discard(&self, id: UploadId) -> io::Result<()> {
         give_up(&self.folders.upload(id), &self.checks.lock()).map(drop)
     }
 
-    pub fn take_piece(&self, id: UploadId, index: u64, bytes: &[u8]) -> Result<Answer, Unfit> {
+    fn take_piece(&self, id: UploadId, index: u64, bytes: &[u8]) -> Result<Answer, Unfit> {
         if self.free_bytes()? < RESERVED_BYTES / 2 {
             return Err(Unfit(Answer::Refused(NO_ROOM.into())));
         }

@@ -12,6 +12,7 @@ mod item;
 pub mod mail;
 mod opening;
 mod partial;
+mod pieces;
 mod released;
 pub mod roll;
 mod server;

@@ -17,6 +17,7 @@ use alibi_protocol::upload::{Answer, Manifest, PIECE_BYTES, file_name};
 pub const MANIFEST: &str = "manifest.toml";
 /// One byte for each piece, set once the piece is on disk. A mark that a power loss takes only costs a resend.
 pub const MARKS: &str = "pieces";
+const MAX_RANGES: usize = 128;
 
 #[derive(Deserialize)]
 pub struct Begun {
@@ -70,16 +71,15 @@ pub fn discard(folder: &Path) -> io::Result<()> {
 pub fn write_piece(folder: &Path, index: u64, bytes: &[u8]) -> io::Result<Answer> {
     let open = |name: &str| File::options().read(true).write(true).open(folder.join(name));
     let (marks, Begun { manifest, .. }) = (open(MARKS)?, read_begun(folder)?);
-    let span = manifest.span(index..index.saturating_add(1));
-    if span.is_empty() || span.end - span.start != bytes.len() as u64 {
-        return Ok(Answer::Refused("a piece does not fit the file".into()));
+    if let Some(refusal) = misfit(&manifest, index, bytes) {
+        return Ok(refusal);
     }
     let mut mark = [0];
     marks.lock_shared()?;
     marks.read_exact_at(&mut mark, index)?;
     if mark == [0] {
         let file = open(&file_name(&manifest.name))?;
-        file.write_all_at(bytes, span.start)?;
+        file.write_all_at(bytes, index * PIECE_BYTES)?;
         file.sync_data()?;
         marks.write_all_at(&[1], index)?;
     }
@@ -106,7 +106,25 @@ pub fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-fn unmarked(marks: &[u8]) -> Vec<Range<u64>> {
+/// The refusal of these bytes as that piece, if they cannot be it.
+pub fn misfit(manifest: &Manifest, index: u64, bytes: &[u8]) -> Option<Answer> {
+    let span = manifest.span(index..index.saturating_add(1));
+    (span.is_empty() || span.end - span.start != bytes.len() as u64)
+        .then(|| Answer::Refused("a piece does not fit the file".into()))
+}
+
+pub fn bytes_in(manifest: &Manifest, pieces: &[Range<u64>]) -> u64 {
+    pieces.iter().map(|range| manifest.span(range.clone())).map(|at| at.end - at.start).sum()
+}
+
+/// Asks for these pieces, if there are any.
+pub fn missing(manifest: &Manifest, mut pieces: Vec<Range<u64>>) -> Option<Answer> {
+    let lacking = bytes_in(manifest, &pieces);
+    pieces.truncate(MAX_RANGES);
+    (lacking > 0).then(|| Answer::Missing { pieces, held_bytes: manifest.size - lacking })
+}
+
+pub fn unmarked(marks: &[u8]) -> Vec<Range<u64>> {
     let mut end = 0;
     let runs = marks.chunk_by(|a, b| a == b).filter_map(|run| {
         end += run.len() as u64;

@@ -1,18 +1,41 @@
-//! Choosing the folder in which an upload gathers: the inbox's own, or else the next of its stores that works.
+//! Choosing where an upload gathers: in the inbox's own folder, or else in the next of its stores that works.
 
 use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
 
 use alibi_protocol::upload::{Answer, MAX_FILE_BYTES, MAX_NAME_BYTES, Manifest, UploadId};
 use parking_lot::Mutex;
 
+use crate::check::Awaited;
 use crate::disk::{Folders, Unfit};
-use crate::files::{Awaited, Files};
+use crate::files::Files;
+use crate::pieces::Pieces;
 use crate::stores::{Stores, Wait};
+
+/// The uploads in one store. Every call blocks, perhaps for ever.
+pub trait Place: Send + Sync {
+    /// Its place among the stores.
+    fn store(&self) -> usize;
+
+    fn offer(
+        &self,
+        id: UploadId,
+        manifest: &Manifest,
+        awaited: Option<Awaited>,
+    ) -> Result<(Answer, Option<Awaited>), Unfit>;
+
+    fn take_piece(&self, id: UploadId, index: u64, bytes: &[u8]) -> Result<Answer, Unfit>;
+
+    fn discard(&self, id: UploadId) -> io::Result<()>;
+
+    fn sweep(&self) -> io::Result<()>;
+}
 
 pub struct Uploads {
     stores: Stores,
-    /// The stores that are folders, for as long as those before them leave a majority.
-    places: Vec<Files>,
+    /// The folders and then the buckets that sync, for as long as those before them leave a majority.
+    places: Vec<Arc<dyn Place>>,
     /// The place of each upload that has had to leave the first.
     moved: Mutex<HashMap<UploadId, usize>>,
 }
@@ -25,8 +48,9 @@ pub struct Visit {
 
 impl Uploads {
     pub fn new(stores: Stores) -> Self {
-        let places = Folders::of(&stores).take(stores.all().len().div_ceil(2));
-        let places = places.map(|folders| Files::new(folders, stores.clone())).collect();
+        let folders = Folders::of(&stores).map(|it| Arc::new(Files::new(it, stores.clone())) as Arc<dyn Place>);
+        let buckets = Pieces::of(&stores).map(|it| Arc::new(it) as _);
+        let places = folders.chain(buckets).take(stores.all().len().div_ceil(2)).collect();
         Self { stores, places, moved: Mutex::default() }
     }
 
@@ -86,10 +110,10 @@ impl Uploads {
     fn at<T: Send + 'static>(
         &self,
         place: usize,
-        work: impl Fn(&Files) -> Result<T, Unfit> + Send + Sync + 'static,
+        work: impl Fn(&dyn Place) -> Result<T, Unfit> + Send + Sync + 'static,
     ) -> Result<T, Unfit> {
         let files = self.places[place].clone();
-        self.stores.ask_one(files.store(), Wait::WRITING, move |_| Ok(work(&files)))?
+        self.stores.ask_one(files.store(), Wait::WRITING, move |_| Ok(work(&*files)))?
     }
 }
 

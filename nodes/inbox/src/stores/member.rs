@@ -158,6 +158,11 @@ impl Member {
         self.arriving().contains(name) || self.read_record(name).is_ok()
     }
 
+    /// Whether it has the item's record, and gives a sound copy.
+    pub fn has_whole(&self, name: &Name, manifest: &Manifest) -> bool {
+        self.read_record(name).is_ok_and(|it| it == *manifest) && verify(&*self.medium, name, manifest).is_ok()
+    }
+
     /// Call this once the item is on disk.
     pub fn record(&self, name: &Name, manifest: &Manifest) -> io::Result<()> {
         self.medium

@@ -26,7 +26,7 @@ use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use alibi_base::{BadInput, files};
@@ -39,6 +39,7 @@ use self::member::FORMAT_FILE;
 pub use self::member::{KEPT, Member, SPENT, TAKEN};
 pub use self::parcels::Parcels;
 pub use self::survey::Survey;
+use crate::check::Counted;
 use crate::item::Name;
 use alibi_protocol::upload::{Manifest, measure};
 
@@ -159,7 +160,22 @@ impl Stores {
     ) -> io::Result<()> {
         self.keep(name, manifest.size, move |index, member, name| match index == holder {
             true => Ok(()),
-            false => member.put(name, &manifest, Shared { file: &file, offset: 0, read_bytes: &read_bytes }),
+            false => member.put(name, &manifest, Counted(Shared { file: &file, offset: 0 }, &read_bytes)),
+        })
+    }
+
+    /// The same from a bucket.
+    pub fn keep_copy(
+        &self,
+        name: &Name,
+        manifest: Manifest,
+        holder: usize,
+        read_bytes: Arc<AtomicU64>,
+    ) -> io::Result<()> {
+        let source = self.0[holder].clone();
+        self.keep(name, manifest.size, move |index, member, name| match index == holder {
+            true => Ok(()),
+            false => member.put(name, &manifest, Counted(source.medium.open(&name.path(&manifest))?, &read_bytes)),
         })
     }
 
@@ -172,14 +188,12 @@ impl Stores {
 struct Shared<'a> {
     file: &'a File,
     offset: u64,
-    read_bytes: &'a AtomicU64,
 }
 
 impl Read for Shared<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let count = self.file.read_at(buffer, self.offset)?;
         self.offset += count as u64;
-        self.read_bytes.fetch_add(count as u64, Relaxed);
         Ok(count)
     }
 }

@@ -21,11 +21,11 @@ pub fn remove(folder: &Path, list: Option<&Path>, items: &[String]) -> anyhow::R
     Stores::existing(folder, list)?.remove(items)
 }
 
-/// Deletes an item, and what its upload has left in a folder that failed meanwhile.
+/// Deletes an item, and what its upload has left in a store where it did not end.
 fn delete(member: &Member, name: &Name) -> io::Result<()> {
-    if let Some(id) = name.file().filter(|_| member.medium.folder().is_some()) {
+    if let Some(id) = name.file() {
         let spares = member.medium.list("")?.into_iter().filter(|folder| folder.starts_with(SPARE));
-        for work in spares.chain([".".into()]) {
+        for work in spares.chain(member.medium.folder().map(|_| ".".into())) {
             [PARTIAL, CHECKED].iter().try_for_each(|stage| member.medium.remove(&format!("{work}/{stage}/{id}")))?;
         }
     }

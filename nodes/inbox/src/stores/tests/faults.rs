@@ -211,13 +211,25 @@ fn a_copy_that_arrives_after_its_removal_does_not_stay() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_inbox_whose_only_folder_is_dead_takes_a_file_for_its_buckets() {
+fn an_inbox_whose_only_folder_is_dead_takes_a_file_for_its_buckets() {
     let (mut stores, in_the_way) = (Site::new(3).inbox, tempfile::NamedTempFile::new().unwrap());
     stores.0[0] = crate::stores::in_folder(in_the_way.path()).unwrap();
     let manifest = Manifest { name: "a".into(), size: 1, sha256: Hash::ZERO };
-    let answer = crate::uploads::Uploads::new(stores).offer(manifest.id(&Hash::ZERO), manifest, &Default::default());
-    assert!(matches!(answer, Answer::Missing { .. }), "a known issue");
+    let (uploads, visit) = (crate::uploads::Uploads::new(stores), Default::default());
+    let offer = || uploads.offer(manifest.id(&Hash::ZERO), manifest.clone(), &visit);
+    let answer = std::iter::repeat_with(offer).find(|it| !matches!(it, Answer::Checking(_))).unwrap();
+    assert!(matches!(answer, Answer::Missing { .. }), "{answer:?}");
+}
+
+/// A mend must have it on some disk first, as the next test asks.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_inbox_goes_on_without_its_only_folder_although_no_bucket_syncs() {
+    let site = Site::new(3);
+    site.disks[1..].iter().for_each(|bucket| bucket.0.lock().syncs_late = true);
+    site.message(1).unwrap();
+    site.disks[0].set(Mode::Down);
+    assert!(site.message(2).is_ok(), "a known issue");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod disk;
 mod faults;
+mod pieces;
 mod runs;
 
 use std::io;
