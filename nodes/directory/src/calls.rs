@@ -16,7 +16,7 @@ use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
 use crate::listing::Application;
-use crate::marks::{Account, Change, Warrant};
+use crate::marks::{Account, Change, Mark, Warrant};
 use crate::surveys::{Boot, Dispatch, Surveys};
 use crate::view::Event;
 use crate::{Book, Bookmark, FOLLOW_WAIT, Finding, Headcount, Ledger, Order, View};
@@ -111,6 +111,11 @@ call!(GetDisowned, "directory.disowned.2", Disowned, 0);
 #[derive(Serialize, Deserialize)]
 pub struct GetMarks(pub Warrant);
 call!(GetMarks, "directory.marks", Option<Account>, 256);
+
+/// The marks that the other instances of the endpoint's bureau account for. They only hint which items are not its own.
+#[derive(Serialize, Deserialize)]
+pub struct GetOthersMarks(pub Warrant);
+call!(GetOthersMarks, "directory.others-marks", Vec<Mark>, 256);
 
 /// The reply says whether the warrant is an enrolled endpoint's. If so, a majority has the change on disk.
 #[derive(Serialize, Deserialize)]

@@ -7,8 +7,8 @@ use alibi_records::Network;
 use alibi_replica::{Group, Replica};
 use alibi_rpc::Node;
 
-use crate::calls::{ChangeMarks, GetMarks};
-use crate::marks::{Account, Change, Warrant, bureau_of};
+use crate::calls::{ChangeMarks, GetMarks, GetOthersMarks};
+use crate::marks::{Account, Change, Mark, Warrant, bureau_of};
 use crate::state::{Command, State};
 use crate::{Error, Follower};
 
@@ -16,7 +16,14 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Anyone may call, but only an enrolled endpoint's warrant costs the group a round.
 pub(crate) fn serve(node: &Node, replica: &Replica<State>) {
-    let (reader, writer) = (replica.clone(), replica.clone());
+    let (reader, writer, hinter) = (replica.clone(), replica.clone(), replica.clone());
+    node.serve(
+        |_| true,
+        move |caller, GetOthersMarks(warrant)| {
+            let beside = |endpoint| hinter.local(|state| state.marks.beside(&endpoint, &state.view.roster));
+            std::future::ready(warrant.endpoint_of(&caller).map_or(Ok(Vec::new()), beside))
+        },
+    );
     node.serve(
         |_| true,
         move |caller, GetMarks(warrant)| {
@@ -73,6 +80,10 @@ impl Marker {
     pub async fn read(&self) -> Result<Account, Error> {
         let marks = (self.directory)().call_any(&GetMarks(self.warrant.clone()), TIMEOUT).await?;
         marks.ok_or(alibi_rpc::Error::Denied.into())
+    }
+
+    pub async fn read_others(&self) -> Result<Vec<Mark>, Error> {
+        (self.directory)().call_any(&GetOthersMarks(self.warrant.clone()), TIMEOUT).await
     }
 
     pub async fn change(&self, change: Change) -> Result<(), Error> {

@@ -178,6 +178,13 @@ impl Marks {
         Some(all)
     }
 
+    /// Those that the other enrolled instances of its bureau keep.
+    pub(crate) fn beside(&self, endpoint: &PublicKey, roster: &Roster) -> Vec<Mark> {
+        let Some(bureau) = bureau_of(endpoint, roster) else { return Vec::new() };
+        let others = self.entries.iter().filter(|(key, _)| *key != endpoint && bureau_of(key, roster) == Some(bureau));
+        others.flat_map(|(_, entry)| &entry.account.marks).copied().collect()
+    }
+
     fn edit(&mut self, endpoint: PublicKey, bureau: &str) -> &mut Account {
         let new = || Entry { bureau: bureau.into(), account: Account::default(), changed: self.turn };
         let entry = self.entries.entry(endpoint).or_insert_with(new);
@@ -317,6 +324,17 @@ mod tests {
         network.store(1000, 1);
         network.restore(&Marks::default(), 10);
         assert!(network.accounts().all(|(account, roll)| account.rest_in(roll).is_some()), "a known issue");
+    }
+
+    #[test]
+    fn an_endpoint_is_shown_only_the_marks_of_its_own_bureaus_other_instances() {
+        let mut network = Network::of(3);
+        let [own, other, foreign] = network.keys[..] else { unreachable!() };
+        let member = network.roster.get(&foreign).unwrap().clone();
+        network.roster.insert(Member { name: "rome".into(), ..member });
+        network.store(3, 2);
+        let beside = |key| network.marks.beside(&key, &network.roster);
+        assert_eq!([own, foreign, PublicKey([0; 32])].map(beside), [network.rolls[&other].clone(), vec![], vec![]]);
     }
 
     #[test]

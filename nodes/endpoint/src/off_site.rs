@@ -28,12 +28,19 @@ const AT_ONCE: usize = 1024;
 pub trait Keeper: Send + Sync {
     fn read(&self) -> BoxFuture<'_, io::Result<Account>>;
 
+    /// Those of the bureau's other instances.
+    fn read_others(&self) -> BoxFuture<'_, io::Result<Vec<Mark>>>;
+
     fn change(&self, change: Change) -> BoxFuture<'_, io::Result<()>>;
 }
 
 impl Keeper for Marker {
     fn read(&self) -> BoxFuture<'_, io::Result<Account>> {
         Box::pin(async { Marker::read(self).await.map_err(unreached) })
+    }
+
+    fn read_others(&self) -> BoxFuture<'_, io::Result<Vec<Mark>>> {
+        Box::pin(async { Marker::read_others(self).await.map_err(unreached) })
     }
 
     fn change(&self, change: Change) -> BoxFuture<'_, io::Result<()>> {
@@ -163,6 +170,10 @@ pub mod tests {
     impl Keeper for InMemory {
         fn read(&self) -> BoxFuture<'_, io::Result<Account>> {
             Box::pin(async { self.0.lock().clone().ok_or(io::ErrorKind::TimedOut.into()) })
+        }
+
+        fn read_others(&self) -> BoxFuture<'_, io::Result<Vec<Mark>>> {
+            Box::pin(async { Ok(Vec::new()) })
         }
 
         fn change(&self, change: Change) -> BoxFuture<'_, io::Result<()>> {

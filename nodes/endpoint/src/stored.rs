@@ -198,8 +198,16 @@ impl Stored {
         let (held, mut names, mut marks) = catch_up(&*self.off_site.keeper, self.roll.clone()).await?;
         if held.has_gap && held.sum.is_some() && held.rest_in(&marks).is_none() {
             let (mut found, _) = self.unrolled(&names).await?;
-            let all = Vec::from_iter(marks.iter().copied().chain(found.iter().map(Name::mark)));
-            let rest = BTreeSet::from_iter(held.rest_among(&all).unwrap_or_default());
+            let without = |others: BTreeSet<Mark>| {
+                let own = found.iter().map(Name::mark).filter(|mark| !others.contains(mark));
+                held.rest_among(&Vec::from_iter(marks.iter().copied().chain(own)))
+            };
+            // Two instances may both answer for an item, so the others' are left out only at a second try.
+            let rest = match without(BTreeSet::new()) {
+                None => without(self.off_site.keeper.read_others().await?.into_iter().collect()),
+                rest => rest,
+            };
+            let rest = BTreeSet::from_iter(rest.unwrap_or_default());
             found.retain(|name| rest.contains(&name.mark()));
             marks.extend(found.iter().map(Name::mark));
             names.extend_from_slice(&found);
@@ -346,12 +354,16 @@ mod tests {
         assert_eq!(cut_off.note_reply(b"Stored as messages/3.txt\n").await, Err(Failure::NoReply));
     }
 
-    /// A directory that goes down after so many changes.
-    struct Failing(Arc<InMemory>, AtomicI32);
+    /// A directory that goes down after so many changes, and has these marks of another instance.
+    struct Failing(Arc<InMemory>, AtomicI32, parking_lot::Mutex<Vec<Mark>>);
 
     impl Keeper for Failing {
         fn read(&self) -> BoxFuture<'_, io::Result<Account>> {
             self.0.read()
+        }
+
+        fn read_others(&self) -> BoxFuture<'_, io::Result<Vec<Mark>>> {
+            Box::pin(async { Ok(self.2.lock().clone()) })
         }
 
         fn change(&self, change: Change) -> BoxFuture<'_, io::Result<()>> {
@@ -390,7 +402,8 @@ mod tests {
             }
             let sum = Some(sum_of(kept.iter().chain(named).chain(unnamed)));
             let account = Account { marks: [named, &kept[3..]].concat(), sum, has_gap: true };
-            let directory = Arc::new(Failing(InMemory(Some(account).into()).into(), i32::MAX.into()));
+            let directory =
+                Arc::new(Failing(InMemory(Some(account).into()).into(), i32::MAX.into(), Vec::new().into()));
             let services = toml::from_str(&format!("inbox.address = '{address}'")).unwrap();
             let stored = Stored::new(folder.path(), &services, directory.clone());
             Self { stored, directory, kept: kept.into_iter().collect(), _folder: folder }
@@ -430,26 +443,34 @@ mod tests {
         assert_eq!(gap.stored.roll.read().unwrap().len(), 1);
     }
 
-    /// Whether sound stores close a gap, if their first so many items are not in the endpoint's sum.
-    async fn is_closed_beside(others: usize) -> bool {
+    /// Whether sound stores close a gap, if their first so many items are not in the endpoint's sum. Another instance
+    /// answers for so many of those.
+    async fn is_closed_beside(others: usize, anothers: usize, lost: &[Mark]) -> bool {
         let gap = Gap::new(&[], &[]).await;
         let last = store_one(&gap.stored.inboxes["inbox"]).await;
         let (mut account, (found, _)) = (gap.directory.read().await.unwrap(), gap.stored.unrolled(&[]).await.unwrap());
         let foreign = &account.lacks(&Vec::from_iter(found.iter().map(Name::mark)))[..others];
-        account.sum = Some(sum_of(gap.kept.iter().chain([&last]).filter(|mark| !foreign.contains(mark))));
+        account.sum = Some(sum_of(gap.kept.iter().chain([&last]).chain(lost).filter(|mark| !foreign.contains(mark))));
         *gap.directory.0.0.lock() = Some(account);
+        *gap.directory.2.lock() = foreign[..anothers].into();
         !gap.stored.lost(false).await.unwrap().may_be_more
     }
 
     #[tokio::test]
     async fn sound_stores_close_a_gap_although_they_have_one_or_two_items_that_were_never_confirmed() {
-        assert!(is_closed_beside(1).await && is_closed_beside(2).await);
+        assert!(is_closed_beside(1, 0, &[]).await && is_closed_beside(2, 0, &[]).await);
+    }
+
+    #[tokio::test]
+    async fn sound_stores_close_a_gap_although_they_have_three_items_of_another_instance() {
+        assert!(is_closed_beside(3, 3, &[]).await && is_closed_beside(4, 2, &[]).await);
+        assert!(!is_closed_beside(3, 3, &[[2; 8]]).await);
     }
 
     #[tokio::test]
     #[should_panic(expected = "a known issue")]
-    async fn known_issue_sound_stores_close_a_gap_although_they_have_three_items_of_another_instance() {
-        assert!(is_closed_beside(3).await, "a known issue");
+    async fn known_issue_sound_stores_close_a_gap_although_they_have_three_items_that_no_instance_names() {
+        assert!(is_closed_beside(3, 0, &[]).await, "a known issue");
     }
 
     #[tokio::test]
