@@ -79,6 +79,21 @@ fn a_rolling_reboot_needs_no_person_and_its_receipts_pass_their_audit() {
 }
 
 #[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_status_fails_once_a_proved_disc_has_kept_a_reporter_from_sending() {
+    let (mut network, switch) = start();
+    network.kill("endpoint-7400");
+    // Its disc is then over 9,000 km wide.
+    switch.delay(7400, 60);
+    network.boot("endpoint-7400");
+    eventually("she is refused", || {
+        let ran = network.run(&["send", "--home", "ana", "--service", "echo", "--never", "IN", "hello"]);
+        if ran.err.contains("has not been surveyed since it rebooted") { Ok(()) } else { Err(ran) }
+    });
+    assert!(status(&network)["problems"].to_string().contains("resurvey"), "a known issue");
+}
+
+#[test]
 fn anchors_that_all_reboot_wait_for_the_operator_even_on_disks_that_were_never_started() {
     let (mut network, _) = start();
     for name in &ANCHORS[..2] {
