@@ -10,4 +10,4 @@
 
 **Test.** `a_damaged_memory_keeps_no_item_from_her_and_undoes_no_dismissal`.
 
-**Cost.** That one fetch exits 1. It warns that a missing item which the log has since pruned or lost is no longer named. Items that were dismissed under 0.7.0 are named again.
+**Cost.** That one fetch exits 1. What the log no longer had was forgotten, until [the memory got a copy](damaged-desk-files-forget-items.md).

@@ -13,4 +13,4 @@ After 10 s the page leaves a download to go on by itself, says so, and takes it 
 
 **Cost.** An empty file for each item and folder.
 
-**Left.** A fetch into the page's own folder gets all the other items, waits two minutes for that one, and calls it `NOT FETCHED`.
+**Mended later.** [Over eight downloads](nine-large-items-hold-up-page.md), and [a fetch into the page's own folder](fetch-waits-for-the-page.md).

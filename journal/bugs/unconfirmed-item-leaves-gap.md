@@ -6,8 +6,25 @@
 
 **Cause.** The stores' items had to make up the endpoint's sum exactly.
 
-**Fix.** One or two may be left over. With more, a chance match could hide a loss in a large inbox, so stores that another instance has used can still fail.
+**Fix.** One or two may be left over. With more, a chance match could hide a loss in a large inbox.
 
 **Test.** `sound_stores_close_a_gap_although_they_have_one_or_two_items_that_were_never_confirmed`.
 
 **Cost.** Among a million items, a loss can pass once in 30 million such restores.
+
+## Other instances' items
+
+A shared inbox always has those, so there the alarm was the rule. The endpoint now tries again without the items whose marks the directory keeps for its bureau's other instances.
+The sum still decides, so a wrong hint hides nothing. The second try doubles the chance above.
+
+**Test.** `sound_stores_close_a_gap_although_they_have_three_items_of_another_instance`.
+
+## Still open
+
+Both err towards an alarm, which `inbox lost --accept` ends.
+
+- **Three or more items that no instance names.** They were never confirmed, or their instance has lost its roll too, or has stored 16,384 since. A wider search cannot be the mend: among well over 64 unnamed items some subset has any sum of 8 bytes, so every loss would pass.
+- **Over about 300 endpoints that stored something since the backup.** Each takes some 64 bytes of the witnesses' 64 KiB, so a thousand would leave no room for the rest of the head. Shorter keys would only move the limit, and change a released format.
+  One total for those left out would let a single lost roll alarm them all. Neither was built.
+
+**Tests.** `known_issue_sound_stores_close_a_gap_although_they_have_three_items_that_no_instance_names`, and `known_issue_sound_rolls_fill_the_gaps_of_any_number_of_endpoints`.

@@ -1,0 +1,18 @@
+# `status` passes while a rebooted anchor keeps some reporters from sending
+
+**Found by** a reading of the runbook against the promise that `status` fails when something needs the operator.
+
+**It shows** after the only landmark in Madrid has rebooted, and is listed with a disc of 1,045 km. A reporter there who used never-twice was refused until `resurvey`, and `status` exited 0 throughout. It did print the disc and the command.
+Under five policies that each forbade one far country, she sent as before.
+
+**Cause.** Whether a disc is too wide depends on each reporter's place and policy, which `status` does not know.
+
+**Open.**
+
+| Way | Outcome |
+|---|---|
+| Fail for a wide disc | Built, and taken out. A rolling reboot waits for exit 0 between sites, and must need no operator while reporters can send. |
+| Fail once a planner has refused someone whom the surveyed disc would serve | Not built. Any one reporter could claim such a town and policy, and [reporters' word must not fail `status`](two-reporters-fail-status.md). It would also tell of one reporter's place, which planners keep to themselves. |
+| Ask the planners as `admin advise` does | Not built. That counts only groups of five reporters, and takes seconds of each planner's time for each `status`. |
+
+**Test.** `known_issue_status_fails_once_a_proved_disc_has_kept_a_reporter_from_sending`. It reboots an endpoint, since a network on one machine needs no landmark.
