@@ -125,6 +125,9 @@ impl Member {
         arriving.extend(self.arriving());
         let mut stock = Stock { standing, recorded, removed, present, spoilt, arriving };
         released::add_removals(self, &mut stock)?;
+        if standing == Standing::Filling && released::has_written(self, &stock) {
+            stock.standing = Standing::Inherited;
+        }
         Ok(stock)
     }
 
@@ -141,7 +144,7 @@ impl Member {
         Ok(names)
     }
 
-    fn read_small(&self, path: &str) -> io::Result<Vec<u8>> {
+    pub fn read_small(&self, path: &str) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
         self.medium.open(path)?.take(MAX_RECORD_BYTES).read_to_end(&mut bytes).map(|_| bytes)
     }
@@ -165,8 +168,8 @@ impl Member {
 
     /// Call this once the item is on disk.
     pub fn record(&self, name: &Name, manifest: &Manifest) -> io::Result<()> {
-        self.medium
-            .write(&format!("{KEPT}/{name}"), toml::to_string(manifest).map_err(io::Error::other)?.as_bytes())?;
+        let record = toml::to_string(manifest).map_err(io::Error::other)? + released::RECORD_END;
+        self.medium.write(&format!("{KEPT}/{name}"), record.as_bytes())?;
         self.flaws.lock().remove(name);
         if self.medium.folder().is_none() {
             self.young.lock().push_back((Instant::now(), name.clone()));

@@ -5,13 +5,23 @@
 
 use std::io;
 
-use alibi_protocol::upload::FILE_PREFIX;
+use alibi_protocol::upload::{FILE_PREFIX, Manifest};
 
-use super::member::Member;
+use super::member::{KEPT, Member};
 use super::stock::{Standing, Stock};
 use crate::item::FILES;
 
 pub const FORMAT: u32 = 1;
+/// The records of those releases lack this last line, and they take it for a comment.
+pub const RECORD_END: &str = "# format 2\n";
+const RECORDS_TRIED: usize = 16;
+
+/// Whether one of those releases has written to this very store. A refill writes each record anew.
+pub fn has_written(member: &Member, stock: &Stock) -> bool {
+    let read = |name| member.read_small(&format!("{KEPT}/{name}")).ok();
+    let mut records = stock.recorded.iter().take(RECORDS_TRIED).filter_map(read);
+    records.any(|record| !record.ends_with(RECORD_END.as_bytes()) && toml::from_slice::<Manifest>(&record).is_ok())
+}
 
 /// Adds the items that editors have deleted from such a folder.
 pub fn add_removals(member: &Member, stock: &mut Stock) -> io::Result<()> {

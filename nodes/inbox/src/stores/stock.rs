@@ -38,6 +38,8 @@ pub enum Standing {
     Founded,
     /// It has items, but may not have caught up.
     Filling,
+    /// The same, and an earlier release wrote one of its records. So it has not been emptied since the upgrade.
+    Inherited,
     /// It has nothing. Its disk is new, or is not mounted.
     Blank,
 }
@@ -45,7 +47,11 @@ pub enum Standing {
 impl Standing {
     /// Whether it is a store of an earlier release, which marked only an inbox's own folder.
     pub fn counted_before(self, all: &[Self]) -> bool {
-        matches!(self, Self::Released | Self::Filling) && all.contains(&Self::Released)
+        if all.contains(&Self::Released) {
+            return matches!(self, Self::Released | Self::Filling | Self::Inherited);
+        }
+        // That folder is dead. The others are marked together, since one beside a marked store may have lost its own mark.
+        self == Self::Inherited && all.iter().filter(|it| **it == self).count() > 1 && !all.contains(&Self::Marked)
     }
 }
 

@@ -58,7 +58,9 @@ impl Stores {
         let is_new = read.len() > self.0.len() / 2 && !read.contains(&Standing::Marked) && muster.names().is_empty();
         let (wants, earned) = match muster.standing(index) {
             Some(standing) if standing.counted_before(&read) => (BTreeSet::new(), Standing::Marked),
-            Some(Standing::Filling | Standing::Blank | Standing::Founded) if muster.is_whole() => {
+            Some(Standing::Filling | Standing::Inherited | Standing::Blank | Standing::Founded)
+                if muster.is_whole() =>
+            {
                 (muster.wants(index), Standing::Marked)
             }
             Some(Standing::Filling | Standing::Blank) if is_new => (BTreeSet::new(), Standing::Founded),

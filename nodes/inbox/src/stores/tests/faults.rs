@@ -193,6 +193,21 @@ fn an_inbox_that_is_new_or_upgraded_with_one_store_down_can_be_backed_up() {
 }
 
 #[test]
+fn an_inbox_that_is_upgraded_without_its_own_folder_counts_the_stores_that_the_release_filled() {
+    for is_inherited in [true, false] {
+        let (mut site, item) = released_site();
+        let manifest = toml::to_string(&site.inbox.member(1).read_record(&item.name).unwrap()).unwrap();
+        for disk in site.disks.iter().filter(|_| is_inherited) {
+            disk.write(&format!("kept/{}", item.name), manifest.as_bytes()).unwrap();
+        }
+        site.disks[0].set(Mode::Down);
+        site.restart();
+        assert_eq!(crate::stores::Parcels::new(site.inbox.clone()).list(|_| true).is_ok(), is_inherited);
+        assert_eq!(site.command().back_up().is_ok() && site.backup.has(&item), is_inherited);
+    }
+}
+
+#[test]
 fn a_removed_name_is_not_confirmed_again_once_its_item_is_restored() {
     let site = Site::new(3);
     let first = site.file(1).unwrap();
