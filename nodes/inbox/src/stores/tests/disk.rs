@@ -85,7 +85,8 @@ impl Medium for Disk {
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
         let objects = self.objects()?;
-        let inside = objects.keys().filter_map(|key| key.strip_prefix(path)?.strip_prefix('/')?.split('/').next());
+        let under = if path.is_empty() { String::new() } else { format!("{path}/") };
+        let inside = objects.keys().filter_map(|key| key.strip_prefix(&under)?.split('/').next());
         Ok(BTreeSet::from_iter(inside).into_iter().map(str::to_owned).collect())
     }
 
