@@ -4,17 +4,20 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use crate::common::{Network, PLACE, WITNESS, echo_service, eventually};
+use crate::losing::LOST;
 use crate::replaced::AUDIT;
 
+const ORDERS: &str = "alibi-network/orders";
 const ENDPOINT: &str = "endpoint-7400";
+const NEW_ENDPOINT: &str = "endpoint-7401";
 
-#[test]
-fn a_bureau_that_is_newer_than_the_old_disks_of_every_other_node_is_heard() {
+/// Adds a bureau, which saves a receipt. Returns the nodes that have disks from before, and the folder's orders of then.
+fn add_a_bureau_after_copying(nodes: &[&str]) -> (Network, Vec<String>, Vec<u8>) {
     let mut network = Network::start();
     network.join("ana");
     network.add_editor("eve");
     network.prove("ana", "harbour", "kept");
-    let old = network.copy_disks(&["directory", "log", WITNESS, ENDPOINT]);
+    let (old, orders) = (network.copy_disks(nodes), fs::read(network.path(ORDERS)).unwrap());
     let (address, echo) = (network.address(7401), echo_service());
     let layout = format!(
         "[[endpoint]]\nsteady = true\nname = 'new'\naddress = '{address}'\nplace = '{PLACE}'\nservices.echo.address = '{echo}'"
@@ -23,8 +26,18 @@ fn a_bureau_that_is_newer_than_the_old_disks_of_every_other_node_is_heard() {
     let told = network.run(&["admin", "add", "new.toml"]).ok();
     network.start_listed(&told);
     network.await_status("bureau new");
+    send_to_the_new_bureau(&network);
+    (network, old, orders)
+}
+
+fn send_to_the_new_bureau(network: &Network) {
     let send = ["send", "--home", "ana", "--bureau", "new", "--service", "echo", "--story", "harbour", "lost"];
     eventually("a send", || network.run(&send).code.filter(|code| *code == 0).ok_or(()));
+}
+
+#[test]
+fn a_bureau_that_is_newer_than_the_old_disks_of_every_other_node_is_heard() {
+    let (mut network, old, _) = add_a_bureau_after_copying(&["directory", "log", WITNESS, ENDPOINT]);
     ["relay-7300", "planner-7200"].iter().for_each(|name| network.kill(name));
     network.roll_back(&old);
     let mut audit = network.command(&AUDIT).spawn().unwrap();
@@ -32,6 +45,43 @@ fn a_bureau_that_is_newer_than_the_old_disks_of_every_other_node_is_heard() {
     eventually("it closes", || network.names().into_iter().find(has_closed).ok_or(()));
     audit.kill().unwrap();
     assert!(!audit.wait().unwrap().success());
+}
+
+/// Those nodes go back with the operator's folder in a power cut, and she confirms the members without that bureau.
+fn forget_a_bureau_with(nodes: &[&str]) -> Network {
+    let (mut network, old, orders) = add_a_bureau_after_copying(nodes);
+    // Its first bookmark may be from before that receipt.
+    let file = network.home_of(NEW_ENDPOINT).join("data/log-bookmarks");
+    let first = eventually("a bookmark", || fs::read(&file));
+    send_to_the_new_bureau(&network);
+    eventually("a later bookmark", || fs::read(&file).ok().filter(|now| *now != first).ok_or(()));
+    [NEW_ENDPOINT, "relay-7300", "planner-7200"].iter().for_each(|name| network.kill(name));
+    fs::write(network.path(ORDERS), orders).unwrap();
+    network.roll_back(&old);
+    network.start_node(NEW_ENDPOINT);
+    network.await_cause("directory_closed");
+    let has_taken = |name: &String| network.log_of(name).contains("has left its bookmark");
+    eventually("a deposit", || network.names().into_iter().find(has_taken).ok_or(()));
+    assert!(!network.run(&["admin", "members"]).ok().contains(" new: "));
+    network.run(&["admin", "stories", "eve", "--story", "harbour"]).ok();
+    network.confirm_members();
+    network
+}
+
+#[test]
+fn the_lost_receipts_of_a_bureau_that_everyone_has_forgotten_fail_audits() {
+    let mut network = forget_a_bureau_with(&["directory", "log", WITNESS, ENDPOINT]);
+    network.run(&AUDIT).fails(1, LOST);
+    network.kill(NEW_ENDPOINT);
+    network.stop("directory").iter().for_each(|name| network.start_node(name));
+    network.run(&AUDIT).fails(1, LOST);
+    network.await_gone_back();
+}
+
+#[test]
+fn a_forgotten_bureau_fails_no_audit_of_a_shard_that_has_its_receipts() {
+    let network = forget_a_bureau_with(&["directory", WITNESS]);
+    network.run(&AUDIT).ok();
 }
 
 /// Only snapshots are lost, and every node loses power.

@@ -29,13 +29,13 @@ struct Checked {
     period_ends: Stamp,
 }
 
-pub(crate) fn live_keys(network: &Network) -> &[PublicKey] {
-    &network.snapshot_keys[network.snapshot_keys.len().saturating_sub(LIVE_KEYS)..]
+pub(crate) fn live_keys(keys: &[PublicKey]) -> &[PublicKey] {
+    &keys[keys.len().saturating_sub(LIVE_KEYS)..]
 }
 
 impl Admissions {
     pub fn new(network: &Network) -> Self {
-        Self { snapshot_keys: live_keys(network).into(), checked: Arc::default() }
+        Self { snapshot_keys: live_keys(&network.snapshot_keys).into(), checked: Arc::default() }
     }
 
     /// The evidence that a key is a reporter's as of this list: what she has `shown`, or what she showed lately.

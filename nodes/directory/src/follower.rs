@@ -34,7 +34,7 @@ use crate::calls::{
 use crate::desk::GetMasthead;
 use crate::surveys::{Dispatch, Surveys};
 use crate::view::Event;
-use crate::{Admissions, Error, Finding, View};
+use crate::{Admissions, Deposit, Error, Finding, View};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(200);
@@ -70,6 +70,8 @@ struct Following {
     /// Whether the directory was behind this view at the last read, as it can be once its witnesses are lost too.
     is_ahead: AtomicBool,
     memory: Memory,
+    /// What an endpoint leaves with a directory that has forgotten it.
+    deposits: OnceLock<Box<dyn Fn() -> Vec<Deposit> + Send + Sync>>,
     first_read: OnceLock<tokio::time::Instant>,
     updates: broadcast::Sender<Update>,
     /// The last that the view had, the newest last.
@@ -94,6 +96,7 @@ impl Follower {
             read: watch::Sender::new(None),
             is_ahead: AtomicBool::default(),
             memory,
+            deposits: OnceLock::new(),
             first_read: OnceLock::new(),
             updates: broadcast::Sender::new(WAITING_UPDATES),
             snapshots: Mutex::default(),
@@ -277,8 +280,11 @@ impl Following {
         let after = if self.is_ahead.load(Ordering::Relaxed) { 0 } else { seen };
         let call = Follow { after, wait, bookmark: *self.memory.bookmark.borrow() };
         let news = self.group().call_any(&call, TIMEOUT).await;
-        if matches!(news, Ok((Feed::Whole(_), _)) | Err(Error::Rpc(alibi_rpc::Error::Denied))) {
-            self.show_snapshot().await?;
+        match news {
+            Ok((Feed::Whole(_), _)) => self.show_snapshot().await?,
+            // Each refusal brings another try.
+            Err(Error::Rpc(alibi_rpc::Error::Denied)) => drop(tokio::join!(self.show_snapshot(), self.deposit())),
+            _ => {}
         }
         let (feed, bookmark) = news?;
         self.memory.bookmark.send_modify(|own| *own = std::cmp::max_by_key(bookmark, *own, |it| it.position));
@@ -310,6 +316,13 @@ impl Following {
             return Ok(());
         };
         self.group().call_any(&Show(newest), TIMEOUT).await
+    }
+
+    async fn deposit(&self) -> Result<(), Error> {
+        for deposit in self.deposits.get().map(|all| all()).unwrap_or_default() {
+            self.group().call_any(&deposit, TIMEOUT).await?;
+        }
+        Ok(())
     }
 
     /// A whole view does not show that it follows on from this one, so the directory checks that. It takes the word of

@@ -27,6 +27,7 @@ use crate::calls::{
     SetFull, WriteNothing,
 };
 use crate::checkup::Examine;
+use crate::deposits::GetDeposits;
 use crate::desk::{AskInbox, GetMasthead, GetNewsroom};
 use crate::follower::canvass::Canvass;
 use crate::history::History;
@@ -305,6 +306,11 @@ impl Server {
         self.serve(Callers::Gatekeepers, Self::compare);
         let server = self.clone();
         self.node.serve(|_| true, move |caller, shown| server.clone().heed(caller, shown));
+        let server = self.clone();
+        self.node.serve(|_| true, move |caller, deposit| server.clone().take_deposit(caller, deposit));
+        self.serve(Callers::Gatekeepers, |server, _, GetDeposits(shard)| async move {
+            server.replica.local(|state| state.deposits.for_audit(shard, state.view.roster.log_shards()))
+        });
         self.serve(Callers::Gatekeepers, |server, _, call: Canvass| call.pass_on(server.node));
         self.serve(Callers::Gatekeepers, |server, _, GetReleasedMarks(shard)| async move {
             server.replica.local(|state| state.released_marks.of(shard))

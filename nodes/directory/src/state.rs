@@ -17,6 +17,7 @@ pub use command::Command;
 use serde::Deserialize;
 
 use crate::calls::Feed;
+use crate::deposits::Deposits;
 use crate::head::Head;
 use crate::history::History;
 use crate::joinings::Joinings;
@@ -29,7 +30,7 @@ use crate::trail::Trail;
 use crate::view::Event;
 use crate::{Ledger, Order, View, key_changes};
 
-/// Format 6 differs in its surveys, and those before it are [`released`].
+/// Format 6 differs in its surveys and has no deposits, and those before it are [`released`].
 const FORMAT: u8 = 7;
 /// A follower that has missed more events than this gets the whole view.
 const RECENT_EVENTS: usize = 256;
@@ -64,11 +65,12 @@ pub struct State {
     pub released_marks: released::ShardMarks,
     /// The witnessed position before the last leap. `None` if the operator has answered for all before it.
     pub leapt_from: Option<u64>,
+    pub deposits: Deposits,
     /// The events that led to the view, the newest last.
     recent: VecDeque<Event>,
 }
 
-/// What [`State::save`] writes, in this order.
+/// What [`State::save`] writes before the deposits, in this order.
 #[derive(Default, Deserialize)]
 pub struct Saved<S = Surveys> {
     pub view: View,
@@ -99,7 +101,10 @@ impl Machine for State {
     fn open((): &(), saved: Option<&[u8]>, files: Files) -> io::Result<Self> {
         match saved {
             None => Self::of::<Surveys>(Saved::default(), files),
-            Some([FORMAT, state @ ..]) => Self::of::<Surveys>(codec::decode(state).map_err(io::Error::other)?, files),
+            Some([FORMAT, state @ ..]) => {
+                let (saved, deposits) = codec::decode(state).map_err(io::Error::other)?;
+                Ok(Self { deposits, ..Self::of::<Surveys>(saved, files)? })
+            }
             Some([6, state @ ..]) => {
                 Self::of::<ReleasedSurveys>(codec::decode(state).map_err(io::Error::other)?, files)
             }
@@ -161,6 +166,7 @@ impl Machine for State {
                 self.order(order, &[]);
                 self.is_closed &= self.trail.end() == before;
             }
+            Command::Deposit(endpoint, deposit) => self.deposits.keep(endpoint, *deposit),
             Command::ReleasedTidemark(change) => self.released_marks.change(change),
             Command::KeepReleasedMark(shard, mark) => _ = self.released_marks.endpoints.insert((shard, mark)),
             Command::ReleasedLeap(start) => self.released_leap(start),
@@ -186,7 +192,8 @@ impl Machine for State {
         let Self { view, listing, founded, leapt_to, ledger, trail, last_order, marks, .. } = self;
         let (reporters, trail) = (&self.reporters, trail.without_filed());
         let apart = (listing.unheard(), listing.surveys(), listing.revoked());
-        let rest = (&self.joinings, self.is_closed, self.sound_from, &self.released_marks, self.leapt_from);
+        let rest =
+            (&self.joinings, self.is_closed, self.sound_from, &self.released_marks, self.leapt_from, &self.deposits);
         codec::encode(&(
             FORMAT, view, reporters, listing, founded, leapt_to, ledger, trail, last_order, apart, marks, rest,
         ))
@@ -258,6 +265,7 @@ impl State {
             sound_from,
             released_marks,
             leapt_from,
+            deposits: Deposits::default(),
             history,
             recent,
         })

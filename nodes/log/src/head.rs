@@ -1,6 +1,7 @@
 //! What the witnesses and the endpoints keep of a shard.
 
-use alibi_base::codec;
+use alibi_base::{Identity, PublicKey, Signature, codec};
+use alibi_directory::Deposit;
 use alibi_records::receipts::tree::TreeHead;
 use alibi_records::witness::Epoch;
 use serde::{Deserialize, Serialize};
@@ -24,10 +25,23 @@ pub struct Head {
 /// What an endpoint keeps. Its disk is apart from the shard's, which the witnesses' may not be.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bookmark {
+    /// The shard's, if it gave this to an endpoint.
+    pub(crate) signature: Option<Signature>,
     pub(crate) epoch: Epoch,
     pub(crate) head: Head,
     /// How many of the head's last spans the shard lacked.
     pub(crate) missing: usize,
+}
+
+impl Bookmark {
+    pub(crate) fn given_to(self, endpoint: PublicKey, shard: u16, log_key: &Identity) -> Self {
+        Self { signature: Some(Deposit::sign(shard, endpoint, &codec::encode(&self), log_key)), ..self }
+    }
+
+    pub(crate) fn into_deposit(mut self, shard: u16) -> Option<Deposit> {
+        let signature = self.signature.take()?;
+        Some(Deposit { shard, bookmark: codec::encode(&self), signature })
+    }
 }
 
 impl Head {

@@ -145,6 +145,7 @@ impl Server {
         tasks.spawn(cosigning.clone().keep_offering(log.clone()));
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
         tasks.spawn(log.clone().settle_doubts());
+        tasks.spawn(log.clone().answer_for_deposits());
         tasks.spawn(hand_over(log.clone(), witnesses.clone(), writer));
         let census = Census::new(node.clone(), directory.clone(), witnesses.clone());
         serve_readers(&node, &log, move |log, reader, role, call: Vouch| census.clone().vouch(log, reader, role, call));
@@ -152,7 +153,9 @@ impl Server {
         node.inquire_about_strangers(move |key| inquirer.clone().inquire(key));
         let (it, reading, named) = (intake.clone(), log.clone(), witnesses.clone());
         let is_endpoint = with_role(&directory, |role| matches!(role, Role::Endpoint { .. }));
-        node.serve(is_endpoint, move |_, call: Open| it.clone().open(reading.clone(), call, named.set()));
+        node.serve(is_endpoint, move |endpoint, call: Open| {
+            it.clone().open(reading.clone(), endpoint, call, named.set())
+        });
         // The set is public, and signed.
         node.serve(move |key| gate.has_heard_of(key), move |_, GetWitnesses| std::future::ready(Ok(witnesses.set())));
         serve(&node, log, cosigning, intake);

@@ -94,6 +94,7 @@ impl Reading {
         let (mut losses, size) =
             self.replica.read_witnessed(|log| (Vec::from_iter(log.losses()), log.tree().size)).await?;
         let mut bookmarks = self.doubts();
+        bookmarks.extend(self.deposits().await?.into_iter().map(|(_, bookmark)| bookmark));
         for answer in answers {
             bookmarks.extend(alibi_base::codec::decode::<Vec<Bookmark>>(&answer).or(Err(Unavailable::CatchingUp))?);
         }

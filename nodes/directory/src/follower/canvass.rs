@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::{Follower, RETRY};
+use super::{Follower, RETRY, TIMEOUT};
+use crate::deposits::GetDeposits;
+use crate::{Deposit, Error};
 
 /// An endpoint that runs finds a directory that has just started well within this time.
 const LISTED_TIME: Duration = Duration::from_secs(5);
@@ -60,6 +62,16 @@ impl Follower {
         let follower = self.clone();
         let is_replica = move |key: &PublicKey| follower.replicas().iter().any(|replica| replica.key == *key);
         self.0.node.serve(is_replica, move |_, GetBookmarks(shard)| ready(bookmarks_of(shard)));
+    }
+
+    /// For endpoints: what to leave with a directory that has forgotten this one.
+    pub fn deposit_if_forgotten(&self, deposits: impl Fn() -> Vec<Deposit> + Send + Sync + 'static) {
+        self.0.deposits.get_or_init(|| Box::new(deposits));
+    }
+
+    /// For log replicas: the bookmarks that forgotten endpoints have left of this shard and of forgotten ones.
+    pub async fn deposits(&self, shard: u16) -> Result<Vec<(u16, Vec<u8>)>, Error> {
+        self.group().call_any(&GetDeposits(shard), TIMEOUT).await
     }
 
     /// For log replicas: the answers of the endpoints, and the names of those that gave none.

@@ -5,10 +5,10 @@ use alibi_records::snapshot::SnapshotId;
 use alibi_replica::Unavailable;
 
 use super::Server;
-use crate::Bookmark;
 use crate::admissions::live_keys;
 use crate::calls::{Compare, Show};
-use crate::state::closing_above;
+use crate::state::{Command, closing_above};
+use crate::{Bookmark, Deposit};
 
 impl Server {
     pub(super) async fn check_bookmark(&self, caller: PublicKey, bookmark: Bookmark) -> Result<(), Unavailable> {
@@ -37,11 +37,24 @@ impl Server {
 
     /// A key that was changed for having leaked closes nothing.
     pub(super) async fn heed(self, caller: PublicKey, Show(signed): Show) -> Result<(), Unavailable> {
-        if signed.verify(live_keys(&self.network)).is_ok()
+        if signed.verify(live_keys(&self.network.snapshot_keys)).is_ok()
             && !self.replica.local(|state| state.is_closed)?
             && self.has_lost(signed.head.id()).await?
         {
             return Err(self.close(caller, signed.head.number).await);
+        }
+        Ok(())
+    }
+
+    /// An enrolled endpoint is asked before each audit, and a revoked one was not forgotten.
+    pub(super) async fn take_deposit(self, caller: PublicKey, deposit: Deposit) -> Result<(), Unavailable> {
+        let is_news = self.replica.local(|state| {
+            let is_known = state.view.roster.is_node(&caller) || state.listing.is_revoked(&caller);
+            !is_known && state.deposits.would_keep(caller, &deposit)
+        })?;
+        if is_news && deposit.is_signed(caller, live_keys(&self.network.log_keys)) {
+            self.replica.propose(&Command::Deposit(caller, Box::new(deposit))).await?;
+            tracing::warn!(%caller, "an endpoint that the directory has forgotten has left its bookmark of a shard");
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use super::released;
 use crate::listing::Application;
 use crate::succession::{RosterPart, Succession};
 use crate::surveys::{Boot, Dispatch};
-use crate::{Finding, Order, marks};
+use crate::{Deposit, Finding, Order, marks};
 
 /// Those that are called `Released` are only in the logs of releases up to 0.6.
 #[derive(Serialize, Deserialize)]
@@ -82,4 +82,6 @@ pub enum Command {
     RecallJoinings(Vec<u64>),
     /// Signed by the leader. It counts only if it follows the newest snapshot.
     Publish(Box<Delta>),
+    /// From this endpoint, which the directory has forgotten.
+    Deposit(PublicKey, Box<Deposit>),
 }

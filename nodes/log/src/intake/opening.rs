@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use alibi_base::PublicKey;
 use alibi_records::witness::WitnessSet;
 use alibi_replica::Unavailable;
 
@@ -17,6 +18,7 @@ impl Intake {
     pub async fn open(
         self,
         log: Arc<Reading>,
+        endpoint: PublicKey,
         Open { bookmarks: shown, runs }: Open,
         witnesses: WitnessSet,
     ) -> Result<Opened, Unavailable> {
@@ -29,7 +31,8 @@ impl Intake {
         }
         let answers = if runs.runs.is_empty() { Vec::new() } else { self.submit(runs).await? };
         let own = replica.epoch().map(|epoch| replica.local(|log| log.bookmark(epoch))).transpose()?;
-        bookmarks.push(own.filter(|_| replica.fillings() == filling).ok_or(Unavailable::CatchingUp)?);
+        let own = own.filter(|_| replica.fillings() == filling).ok_or(Unavailable::CatchingUp)?;
+        bookmarks.push(own.given_to(endpoint, log.shard, &log.signing_key));
         Ok(Opened { answers, bookmarks, witnesses })
     }
 }

@@ -77,7 +77,7 @@ impl Log {
     }
 
     pub fn bookmark(&self, epoch: Epoch) -> Bookmark {
-        Bookmark { epoch, head: self.own_head(), missing: self.state.missing.0.len() }
+        Bookmark { signature: None, epoch, head: self.own_head(), missing: self.state.missing.0.len() }
     }
 
     /// Whether it has lost receipts or holds since its last restore.

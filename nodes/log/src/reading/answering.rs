@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use alibi_base::codec;
 use alibi_replica::Unavailable;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -13,6 +14,8 @@ use crate::head::Bookmark;
 use crate::machine::starts_with;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// An audit does not wait for this.
+const DEPOSITS_EVERY: Duration = Duration::from_secs(10);
 pub const ARCHIVE_TIME: Duration = Duration::from_secs(100);
 
 impl Reading {
@@ -57,7 +60,32 @@ impl Reading {
     pub(super) fn doubts(&self) -> Vec<Bookmark> {
         let (epoch, heads) =
             (self.replica.epoch().unwrap_or_default(), self.replica.local(|log| log.doubts.lock().clone()));
-        heads.into_iter().flatten().map(|head| Bookmark { epoch, head, missing: 0 }).collect()
+        heads.into_iter().flatten().map(|head| Bookmark { signature: None, epoch, head, missing: 0 }).collect()
+    }
+
+    /// The bookmarks of endpoints that the directory has forgotten, each with its shard.
+    pub(super) async fn deposits(&self) -> Result<Vec<(u16, Bookmark)>, Unavailable> {
+        let all = self.directory.deposits(self.shard).await.or(Err(Unavailable::CatchingUp))?;
+        all.iter().map(|(shard, bytes)| Ok((*shard, codec::decode(bytes).or(Err(Unavailable::CatchingUp))?))).collect()
+    }
+
+    pub async fn answer_for_deposits(self: Arc<Self>) {
+        let mut answered = Vec::new();
+        loop {
+            sleep(DEPOSITS_EVERY).await;
+            if self.replica.leading().is_err() {
+                answered.clear();
+                continue;
+            }
+            for (shard, bookmark) in self.deposits().await.unwrap_or_default() {
+                if shard == self.shard
+                    && !answered.contains(&bookmark)
+                    && self.answer_for(&bookmark, Some(ARCHIVE_TIME)).await.is_ok()
+                {
+                    answered.push(bookmark);
+                }
+            }
+        }
     }
 
     pub async fn settle_doubts(self: Arc<Self>) {

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use alibi_base::{checksummed, files};
+use alibi_directory::Deposit;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -36,6 +37,19 @@ impl Bookmarks {
     pub fn for_audit(&self, shard: u16, listed_shards: u16) -> Vec<Bookmark> {
         let forgotten = self.shards().into_iter().filter(|other| *other >= listed_shards && shard < listed_shards);
         forgotten.chain([shard]).flat_map(|shard| self.of(shard)).collect()
+    }
+
+    pub fn deposits(&self) -> Vec<Deposit> {
+        let of = |shard| self.of(shard).into_iter().filter_map(move |bookmark| bookmark.into_deposit(shard));
+        self.shards().into_iter().flat_map(of).collect()
+    }
+
+    /// Has it get bookmarks of a shard in which it has saved claims, although no session may have opened here.
+    pub fn follow(&self, shard: u16) {
+        self.kept.send_if_modified(|(all, _)| {
+            all.entry(shard).or_default();
+            false
+        });
     }
 
     pub fn shards(&self) -> Vec<u16> {
@@ -92,7 +106,7 @@ mod tests {
     fn bookmark(size: u64) -> Bookmark {
         let tree = TreeHead { size, root: alibi_base::Hash::ZERO };
         let head = Head { tree, whole_tiles: tree, spans: Vec::new(), hold_changes: 0 };
-        Bookmark { epoch: Default::default(), head, missing: 0 }
+        Bookmark { signature: None, epoch: Default::default(), head, missing: 0 }
     }
 
     #[tokio::test]

@@ -184,6 +184,7 @@ impl Line {
     async fn claim(&self, runs: Submit) -> Result<Vec<Result<Saved, NotSaved>>, GroupError> {
         let (listed, group) = (self.replicas(), self.group());
         let answers = group.call(&runs, CALL_TIME).await?;
+        self.bookmarks.follow(self.shard);
         if !self.directory.is_fresher_than(LISTED_FOR) || listed != self.replicas() {
             let witnessed = group.call(&Trial { snapshot: None, client: None, opening: true }, CALL_TIME).await?;
             witnessed.or(Err(Unavailable::NoWitnesses))?;

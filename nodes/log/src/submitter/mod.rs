@@ -91,7 +91,8 @@ impl Submitter {
     pub fn of_home(self, home: &Home) -> Self {
         let (lines, bookmarks) = (Arc::downgrade(&self.lines), self.lines.bookmarks.clone());
         bookmarks.keep_in(home.data().join("log-bookmarks"));
-        let directory = self.directory.clone();
+        let (directory, own) = (self.directory.clone(), bookmarks.clone());
+        self.directory.deposit_if_forgotten(move || own.deposits());
         let answer = move |shard| codec::encode(&bookmarks.for_audit(shard, directory.view().roster.log_shards()));
         self.directory.answer_canvasses(answer);
         tokio::spawn(async move {
