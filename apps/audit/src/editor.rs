@@ -49,6 +49,7 @@ pub struct Reading {
 }
 
 /// A receipt, an opening or a closing count that a read has not met before.
+#[derive(Clone, Copy)]
 pub struct Item<'a> {
     batch: &'a Batch,
     position: usize,
@@ -120,18 +121,6 @@ impl Editor {
         };
         let Reading { pinned, scope, .. } = self.begin(filter).await?;
         self.read(&pinned, &scope, &mut Tally::new(Question::default()), &mut show).await
-    }
-
-    /// Writes those receipts as JSON lines, and returns their number.
-    pub async fn export(&self, filter: &Filter, out: &mut impl Write) -> anyhow::Result<u64> {
-        let mut count = 0;
-        let mut write = |items: &[Item]| {
-            count += Item::export(items, &Item::lines(items)?, out)?;
-            Ok(())
-        };
-        let Reading { pinned, scope, .. } = self.begin(filter).await?;
-        self.read(&pinned, &scope, &mut Tally::new(Question::default()), &mut write).await?;
-        Ok(count)
     }
 
     /// Audits every session that the reading's scope takes any of, and shows each item on the way.

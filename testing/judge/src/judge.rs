@@ -5,7 +5,7 @@ use std::sync::Arc;
 use alibi_world::{Action, Node, Policy, World};
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
-use indexmap::IndexMap;
+use indexmap::{IndexMap, IndexSet};
 
 use crate::blows::Blow;
 use crate::comparison::Comparison;
@@ -17,7 +17,7 @@ use crate::routes::Routes;
 use crate::sent_trips::{Facts, SentTrips};
 use crate::snapshots::SnapshotUse;
 use crate::stops::SessionUse;
-use crate::{Fault, Outcome, Receipt, Sent, Summary, Terms, Timing, Trip};
+use crate::{Fault, Outcome, Receipt, Sent, Summary, Terms, Timing, Trip, TripId};
 
 /// Tell it events as they are applied and offers as they end, then the log's receipts.
 ///
@@ -32,6 +32,8 @@ pub struct Judge {
     sessions: HashMap<u128, SessionUse>,
     blows: Vec<Blow>,
     trips: SentTrips,
+    /// Read back as Proved, although she was told Unproved. The receipt that she was told of may be yet to come.
+    overstated: IndexSet<TripId, RandomState>,
     reference: Reference,
     limits: IndexMap<Terms, Limits, RandomState>,
     /// By the numbers of a receipt's terms and of its round trip's facts.
@@ -49,6 +51,7 @@ impl Judge {
             sessions: HashMap::default(),
             blows: Blow::all(&world),
             trips: SentTrips::default(),
+            overstated: IndexSet::default(),
             reference: Reference::default(),
             limits: IndexMap::default(),
             compared: HashMap::default(),
@@ -134,7 +137,10 @@ impl Judge {
         if let Some(entry) = &entry {
             let verdict = if receipt.proved { Outcome::Proved } else { Outcome::Unproved };
             faults.extend(entry.read_before.then_some(Fault::LoggedTwice));
-            faults.extend(entry.facts.saved.is_some_and(|told| told != verdict).then_some(Fault::ReceiptLost));
+            match entry.facts.saved {
+                Some(Outcome::Unproved) if receipt.proved => _ = self.overstated.insert(receipt.id),
+                told => faults.extend(told.is_some_and(|told| told != verdict).then_some(Fault::ReceiptLost)),
+            }
         }
         if receipt.proved {
             let (counts, terms) = (&mut self.summary.totals.whole_run, receipt.terms);
@@ -160,9 +166,20 @@ impl Judge {
         faults.into_iter().for_each(|fault| self.summary.faults.add(fault, receipt.id));
     }
 
+    /// One that is Unproved only since the directory had lost its snapshot. A claim that was sent again after that loss may
+    /// have an earlier receipt too. This one then counts, so she must not have been told Proved.
+    pub fn receipt_without_snapshot(&mut self, id: TripId) {
+        self.summary.totals.whole_run.receipts_checked += 1;
+        self.overstated.swap_remove(&id);
+        let told = self.trips.read_back(id, 0).and_then(|entry| entry.facts.saved);
+        if told.is_some_and(|told| told != Outcome::Unproved) {
+            self.summary.faults.add(Fault::ReceiptLost, id);
+        }
+    }
+
     /// Every receipt that was not read back by now is lost.
     pub fn finish(mut self) -> Summary {
-        self.trips.lost().for_each(|id| self.summary.faults.add(Fault::ReceiptLost, id));
+        self.trips.lost().chain(self.overstated).for_each(|id| self.summary.faults.add(Fault::ReceiptLost, id));
         self.exposure.exposed().for_each(|id| self.summary.faults.add(Fault::ContentExposed, id));
         for id in self.sessions.values().flat_map(SessionUse::overruns) {
             self.summary.faults.add(Fault::PayloadAfterCount, id);

@@ -226,6 +226,23 @@ fn a_circuit_has_three_to_six_relays() {
 }
 
 #[test]
+fn a_proved_receipt_may_give_way_to_one_without_its_snapshot_unless_she_was_told_proved() {
+    let faults = |told: Record, comes_again: bool| {
+        let mut judge = Judge::new(world());
+        judge.offer(&[trip(&told)]);
+        judge.receipt(&receipt(&honest(0)));
+        if comes_again {
+            judge.receipt_without_snapshot(told.sent.id);
+        }
+        let summary = judge.finish();
+        [Fault::ReceiptLost, Fault::LoggedTwice].map(|fault| summary.found(fault))
+    };
+    assert_eq!(faults(unproved(0), true), [0, 0]);
+    assert_eq!(faults(unproved(0), false), [1, 0]);
+    assert_eq!(faults(honest(0), true), [1, 0]);
+}
+
+#[test]
 fn no_receipt_may_rest_on_a_clock_that_is_not_steady() {
     let found = |world: World, record: Record, fault| {
         let mut judge = Judge::new(world.into());

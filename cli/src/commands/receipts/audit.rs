@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use alibi_audit::viewer::Page;
-use alibi_audit::{Editor, Item, Loans, Memory, write_line};
+use alibi_audit::{Editor, Item, Loans, Memory, Output, write_line};
 use alibi_base::{BadInput, Home, Identity};
 use alibi_log::Filter;
 use alibi_log::calls::Refusal;
@@ -14,8 +14,7 @@ use alibi_proof::Policy;
 use alibi_records::{Disowned, Network};
 use alibi_verify::{Bundle, NOT_SHOWN, Question, Report, Tolerance};
 
-use super::outputs::{self, Output};
-use super::{Scope, block_on, until_stopped};
+use super::{Scope, block_on, outputs, until_stopped};
 use crate::commands::explain::PolicyArgs;
 
 /// A prune can take the end of the tree that a reading has fixed. The next reading fixes a later one.

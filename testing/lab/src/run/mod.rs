@@ -60,7 +60,7 @@ pub fn run(world: World, options: &Options) -> anyhow::Result<bool> {
     };
     let scratch = options.data.is_none().then(|| data.clone());
     let stage = Stage::new(world, &Folders { logs: options.out.join("logs"), data, scratch }, split)?;
-    let Output { kept, history, export } = Output::create(&stage, &options.out, options.keep_clients)?;
+    let Output { kept, history, .. } = Output::create(&stage, &options.out, options.keep_clients)?;
     if options.resume {
         stage.reopen()?
     } else {
@@ -91,7 +91,7 @@ pub fn run(world: World, options: &Options) -> anyhow::Result<bool> {
     let caught_up = bad_disks.await_none(&stage, timeline);
     tracing::info!("reading the log");
     let sessions = options.resume.then(|| recorder.sessions.iter().copied().collect());
-    let read = readback::read_back(&stage, &mut recorder.judge, &kept, sessions, export);
+    let read = readback::read_back(&stage, &mut recorder.judge, &kept, sessions, options.out.join(output::EXPORT));
     (measured.ready_s, measured.proving_s) = (ready_s, recorder.first_proved_ns.map(since_start_s));
     let crashed = stage.processes.crashed().into_iter();
     measured.crashed = crashed.map(|(id, status)| format!("{} ({status})", stage.cast.member(id).name)).collect();

@@ -9,6 +9,8 @@ use alibi_world::draw;
 
 use crate::stage::scenery::Scenery;
 
+pub const EXPORT: &str = "receipts.jsonl";
+
 pub type Sink = BufWriter<Box<dyn Write + Send>>;
 
 pub struct Output {
@@ -24,7 +26,7 @@ impl Output {
         std::fs::create_dir_all(folder).map_err(|why| files::blame(folder, why))?;
         let create =
             |name| File::create(folder.join(name)).map(sink).map_err(|why| files::blame(&folder.join(name), why));
-        let (history, export) = (create("history.jsonl")?, create("receipts.jsonl")?);
+        let (history, export) = (create("history.jsonl")?, create(EXPORT)?);
         files::write_toml(&folder.join("network.toml"), &scenery.network)?;
         let is_kept = |client| draw([scenery.world.settings.seed, client as u64]) < keep_clients;
         Ok(Self { kept: (0..scenery.world.clients.len()).map(is_kept).collect(), history, export })

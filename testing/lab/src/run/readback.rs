@@ -1,17 +1,16 @@
 //! Reading the log after a run, as an editor would.
 
 use std::collections::BTreeSet;
-use std::io::Write;
+use std::path::PathBuf;
 
-use alibi_audit::{Editor, Filter};
-use alibi_base::{Hash, PublicKey};
+use alibi_audit::{Editor, Filter, Item, Memory, Output};
+use alibi_base::{Hash, Home, PublicKey};
 use alibi_judge::{Disc, Judge, Receipt, Terms, Timing};
 use alibi_proof::{Country, SPEED_M_PER_S, Verdict};
-use alibi_records::receipts::{Basis, Circuit, Claim, ClaimId, Context, SessionId};
+use alibi_records::receipts::{Basis, Circuit, Claim, ClaimId, Context, SNAPSHOT_LOST, SessionId};
 use alibi_records::roster::{Member, Role};
 use alibi_world::{Action, Countries, Node, Place, Policy};
 
-use super::output::Sink;
 use super::recorder::trip_id;
 use crate::stage::Stage;
 use crate::stage::cast::Part;
@@ -23,30 +22,36 @@ pub fn read_back(
     judge: &mut Judge,
     kept: &[bool],
     sessions: Option<BTreeSet<SessionId>>,
-    mut export: Sink,
+    export: PathBuf,
 ) -> anyhow::Result<()> {
-    let filter = |wanted: &dyn Fn(usize) -> bool| {
-        let own = stage.cast.on_host(stage.host).map(|(_, member)| member);
-        let chosen = own.filter(|member| matches!(member.part, Part::Client(client) if wanted(client)));
-        let clients: BTreeSet<PublicKey> = chosen.map(|member| member.key).collect();
-        let clients = (clients.len() < stage.world.clients.len()).then_some(clients);
-        Filter { clients, sessions: sessions.clone(), ..Filter::default() }
-    };
-    let (all, sample) = (filter(&|_| true), filter(&|client| kept[client]));
-    let is_idle = |filter: &Filter| filter.clients.as_ref().is_some_and(BTreeSet::is_empty);
-    if is_idle(&all) {
+    let own = stage.cast.on_host(stage.host).filter_map(|(_, member)| match member.part {
+        Part::Client(client) => Some((member.key, kept[client])),
+        _ => None,
+    });
+    let is_kept: foldhash::HashMap<PublicKey, bool> = own.collect();
+    if is_kept.is_empty() {
         return Ok(());
     }
-    stage.runtime.block_on(async {
-        confirm_members(stage).await?;
-        let editor = Editor::connect(stage.network.clone(), stage.cast.identity(stage.cast.runner(stage.host))).await?;
-        let mut reader = Reader::default();
-        editor.scan(&all, |circuit, claim, verdict| reader.tell(judge, circuit, claim, verdict)).await?;
-        if !is_idle(&sample) {
-            editor.export(&sample, &mut export).await?;
+    let clients = (is_kept.len() < stage.world.clients.len()).then(|| is_kept.keys().copied().collect());
+    let (filter, home) = (Filter { clients, sessions, ..Filter::default() }, tempfile::tempdir()?);
+    let (mut reader, mut export) = (Reader::default(), Output::create(export)?);
+    let take = |items: &[Item]| {
+        for item in items {
+            let Some((claim, verdict)) = item.receipt else { continue };
+            reader.tell(judge, &item.entry().circuit, claim, verdict);
         }
-        Ok(export.flush()?)
-    })
+        let is_exported = |item: &&Item| is_kept.get(&item.entry().circuit.context().session.client) == Some(&true);
+        let exported = Vec::from_iter(items.iter().filter(is_exported).copied());
+        Item::export(&exported, &Item::lines(&exported)?, &mut export).map(drop)
+    };
+    let report = stage.runtime.block_on(async {
+        confirm_members(stage).await?;
+        let memory = Memory::of(&Home::new(home.path()))?;
+        let editor = Editor::connect(stage.network.clone(), stage.cast.identity(stage.cast.runner(stage.host))).await?;
+        editor.audit(editor.begin(&filter).await?, Default::default(), memory, take).await
+    })?;
+    export.without_outranked(&report.outranked)?.finish()?;
+    Ok(())
 }
 
 /// A directory that has gone back with its witnesses lets nobody read. A run gives no orders for it to lose, so where the
@@ -68,9 +73,12 @@ pub struct Reader(foldhash::HashMap<Hash, Terms>);
 
 impl Reader {
     pub fn tell(&mut self, judge: &mut Judge, circuit: &Circuit, claim: &Claim, verdict: Verdict) {
-        let timings = claim.measured.ok();
+        let (id, timings) = (trip_id(ClaimId { session: circuit.session(), seq: claim.seq }), claim.measured.ok());
+        if verdict == SNAPSHOT_LOST {
+            return judge.receipt_without_snapshot(id);
+        }
         judge.receipt(&Receipt {
-            id: trip_id(ClaimId { session: circuit.session(), seq: claim.seq }),
+            id,
             proved: verdict.is_proved(),
             terms: self.0.entry(circuit.hash()).or_insert_with(|| terms(circuit.context())),
             snapshot: claim.snapshot.number,
