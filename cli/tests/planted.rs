@@ -81,7 +81,7 @@ fn an_endpoint_without_the_directory_stops_serving_a_client_that_ignores_its_lea
 }
 
 /// A landmark's restarts make far more snapshots before the directory goes back than it can make again afterwards.
-/// The log is down meanwhile, since it would close that directory.
+/// Any node that remembered them would close that directory. So the log is down meanwhile, and the others lose their disks.
 #[test]
 fn an_older_snapshot_accepted() {
     let mut world = small("rewind", 7);
@@ -89,6 +89,15 @@ fn an_older_snapshot_accepted() {
     world.events.extend((1..16).map(|beat| Event { at_s: f64::from(beat) / 2.0, action: Action::Wipe(landmark) }));
     let at_s = world.settings.duration_s / 2.0 - 0.5;
     world.events.push(Event { at_s, action: Action::Kill(Node::Log(Which::All)) });
+    let landmarks = (0..world.relays.len()).filter(|relay| world.relays[*relay].landmark).map(Node::Relay);
+    let others = (0..world.endpoints.len()).map(Node::Endpoint).chain([Node::Planner(Which::All)]);
+    for node in Vec::from_iter(landmarks.chain(others)) {
+        world.events.push(Event { at_s, action: Action::Kill(node) });
+        // The world wipes the endpoints itself.
+        if !matches!(node, Node::Endpoint(_)) {
+            world.events.push(Event { at_s: at_s + 0.6, action: Action::Wipe(node) });
+        }
+    }
     catches("OlderSnapshot", &world, Fault::OlderSnapshot);
 }
 

@@ -10,7 +10,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use alibi_base::planted::{Fault, planted};
 use alibi_base::{Home, Peer, PublicKey, Stamp};
 use alibi_net::clock;
 use alibi_onion::NodeKeys;
@@ -312,7 +311,7 @@ impl Following {
     }
 
     async fn show_snapshot(&self) -> Result<(), Error> {
-        let Some(newest) = self.memory.snapshot.borrow().filter(|_| !planted(Fault::OlderSnapshot)) else {
+        let Some(newest) = *self.memory.snapshot.borrow() else {
             return Ok(());
         };
         self.group().call_any(&Show(newest), TIMEOUT).await

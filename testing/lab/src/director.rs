@@ -113,6 +113,9 @@ impl<'a> Director<'a> {
         {
             self.bad_disks.review(stage, cue.at_s);
         }
+        if matches!(action, Action::Rollback(Node::Witnesses)) {
+            stage.forget_directory()?;
+        }
         match *action {
             Action::Sneak { .. }
             | Action::Twin { .. }

@@ -5,6 +5,7 @@ pub mod cast;
 mod cores;
 pub mod echo;
 pub mod homes;
+mod lookout;
 pub(crate) mod network;
 mod opening;
 pub mod physics;
@@ -55,7 +56,7 @@ pub struct Stage {
     scenery: Scenery,
     pub host: usize,
     pub admin: Admin,
-    pub directory: Follower,
+    lookout: parking_lot::Mutex<lookout::Lookout>,
     operator: alibi_rpc::Node,
     pub runtime: tokio::runtime::Runtime,
     /// Plain services that endpoints list beside the lab's own, by their ports on 127.0.0.1.
@@ -105,14 +106,14 @@ impl Stage {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let inside = runtime.enter();
         let operator = alibi_rpc::Node::caller(&cast.shared_key(network::OPERATOR_KEY), network.directory[0].address)?;
-        let (admin, directory) = (Admin::new(&operator, network), Follower::start(&operator, network));
+        let (admin, lookout) = (Admin::new(&operator, network), lookout::Lookout::start(&scenery)?.into());
         drop(inside);
         Ok(Self {
             processes,
             scenery,
             host,
             admin,
-            directory,
+            lookout,
             operator,
             runtime,
             local_services: &[],
@@ -121,6 +122,17 @@ impl Stage {
             data,
             _block: block,
         })
+    }
+
+    fn directory(&self) -> Follower {
+        self.lookout.lock().directory.clone()
+    }
+
+    /// What the lab has seen would close a directory that has gone back, in the place of the world's nodes.
+    pub fn forget_directory(&self) -> anyhow::Result<()> {
+        let _inside = self.runtime.enter();
+        *self.lookout.lock() = lookout::Lookout::start(self)?;
+        Ok(())
     }
 
     pub fn home(&self, id: NodeId) -> Home {
@@ -218,7 +230,7 @@ impl Stage {
 
     /// What an invitation would list now. `salt` picks the relays.
     pub fn contacts(&self, salt: u64) -> Contacts {
-        Contacts::sample(self.directory.view().entries.values(), salt)
+        Contacts::sample(self.directory().view().entries.values(), salt)
     }
 }
 

@@ -89,9 +89,9 @@ impl Stage {
     fn await_listing(&self) -> anyhow::Result<()> {
         let listable = |part| matches!(part, Part::Relay(_) | Part::Endpoint(_)) && self.starts_up(part);
         let mut missing: Vec<_> = self.cast.members.iter().filter(|member| listable(member.part)).collect();
-        let (start, mut last_listed) = (Instant::now(), Instant::now());
+        let (start, mut last_listed, directory) = (Instant::now(), Instant::now(), self.directory());
         loop {
-            let (before, view) = (missing.len(), self.directory.view());
+            let (before, view) = (missing.len(), directory.view());
             missing.retain(|member| !view.entries.contains_key(&member.key));
             drop(view);
             if missing.len() < before {

@@ -62,7 +62,7 @@ impl Stage {
             tracing::warn!(%error, "the other hosts will wait for this one until they give up");
         }
         let editors: Vec<_> = self.cast.members.iter().filter(|member| member.part == Part::Runner).collect();
-        let reading = || editors.iter().any(|editor| self.directory.view().roster.get(&editor.key).is_some());
+        let reading = || editors.iter().any(|editor| self.directory().view().roster.get(&editor.key).is_some());
         while start.elapsed() < longest && reading() {
             std::thread::sleep(LOOK_EVERY);
         }
