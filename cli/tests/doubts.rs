@@ -4,33 +4,23 @@ mod common;
 #[path = "outages/switch.rs"]
 mod switch;
 
-use std::fs;
 use std::ops::Range;
 
 use alibi_base::{Home, PublicKey};
 use alibi_planner::{Planners, Report};
 use alibi_protocol::advice::{Feedback, Hops, Outcome};
 use common::{Network, VOLUNTEERS, eventually};
-use switch::{Switch, start};
+use switch::{MAST, Switch, start, start_a_misplaced_mast};
 
 const LANDMARK: u16 = 7300;
-const MAST: u16 = 7301;
 const ENDPOINT: u16 = 7400;
 const VOLUNTEER_PORTS: Range<u16> = 7500..7500 + VOLUNTEERS;
-/// So far that even a busy machine answers too soon.
-const SYDNEY: &str = "-33.9,151.2";
 
 /// A network with a landmark that is surveyed in Sydney, and that no anchor can time directly.
 fn with_a_mast_out_of_sight() -> (Network, Switch) {
     let (mut network, switch) = start();
     switch.cut(&[MAST], &[LANDMARK, ENDPOINT]);
-    let more = format!(
-        "[[landmark]]\nsteady = true\nname = \"mast\"\naddress = \"{}\"\nplace = \"{SYDNEY}\"",
-        network.address(MAST)
-    );
-    fs::write(network.path("more.toml"), more).unwrap();
-    network.run(&["admin", "add", "more.toml"]).ok();
-    network.start_node("relay-7301");
+    start_a_misplaced_mast(&mut network);
     (network, switch)
 }
 

@@ -61,8 +61,11 @@ impl Loans {
     pub async fn await_counts(&mut self, editor: &Editor, scope: &Filter) -> anyhow::Result<bool> {
         let (awaited, until) = (self.open(), Instant::now() + LENT_FOR + SAVING);
         let theirs = Filter { sessions: Some(awaited.clone()), from: Some(self.since), to: None, ..scope.clone() };
-        while !self.open().is_empty() && Instant::now() < until {
+        // Only a look that began after that time shows that a count is late. This machine may have stalled since the last.
+        let mut is_due = false;
+        while !self.open().is_empty() && !is_due {
             sleep(LOOK_EVERY).await;
+            is_due = Instant::now() >= until;
             editor.show(&theirs, |items| self.note(items)).await?;
         }
         Ok(self.open() != awaited)

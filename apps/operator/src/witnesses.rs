@@ -25,6 +25,8 @@ use crate::unfinished::sync_folder;
 use crate::{Folder, Session};
 
 const READ_TIME: Duration = Duration::from_secs(5);
+/// A change has no other source to go by, so it outwaits a witness whose machine or disk has stalled.
+const CHANGE_PATIENCE: Duration = Duration::from_secs(30);
 const ASK_TIME: Duration = Duration::from_secs(3);
 const JOIN_POLL: Duration = Duration::from_millis(200);
 const MOST_SKEW: Duration = Duration::from_secs(24 * 3600);
@@ -242,7 +244,7 @@ impl Session {
             return Ok(earlier);
         }
         let witnesses = Witnesses::new(&self.node, &folder.network)?;
-        let in_force = witnesses.read_all(READ_TIME).await.context(NO_QUORUM)?.set;
+        let in_force = witnesses.read_all(CHANGE_PATIENCE).await.context(NO_QUORUM)?.set;
         folder.catch_up_with(&in_force)?;
         let (earlier, members) = (folder.named(new), folder.witnesses());
         let is_replaced = match old {

@@ -1,11 +1,13 @@
 //! An audit's verdict and counts depend only on what was saved.
 
+use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 use std::time::Duration;
 
 use alibi_log::calls::{AskScope, Refusal};
 use alibi_proof::{LEASE_MS, Reason};
 use alibi_records::receipts::{Claim, FIRST_LENT_OPENING, Run};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use super::*;
@@ -210,11 +212,15 @@ async fn an_audit_waits_for_the_count_of_a_lent_session_although_others_keep_beg
         room.save(&reporter.run(room.snapshot, [true])).await;
         reporter
     };
-    let mut open = lend().await;
-    let mut audit = room.rig.command().args(["audit", "--home", "editor", "--story", "story"]).spawn().unwrap();
-    while audit.try_wait().unwrap().is_none() {
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        room.save(&std::mem::replace(&mut open, lend().await).close()).await;
-    }
+    let (first, mut command) = (lend().await, room.rig.command());
+    let mut audit =
+        command.args(["audit", "--home", "editor", "--story", "story"]).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(audit.stderr.take().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().starts_with("Waiting for sessions")));
+    // So its patience does not depend on how long this takes. The later session stays open.
+    kill_process(Pid::from_child(&audit), Signal::STOP).unwrap();
+    lend().await;
+    room.save(&first.close()).await;
+    kill_process(Pid::from_child(&audit), Signal::CONT).unwrap();
     assert!(audit.wait().unwrap().success());
 }

@@ -7,12 +7,8 @@ use rustix::fs::{CWD, Mode, OFlags, mkfifoat, open};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::common::{DIRECTORY_PORTS, Network, PLACE, eventually};
-use crate::switch::start;
+use crate::switch::{MAST, SYDNEY, start, start_a_misplaced_mast};
 use crate::{LANDMARK, await_problem};
-
-const MAST: u16 = 7301;
-/// So far that even a busy machine answers too soon.
-const SYDNEY: &str = "-33.9,151.2";
 
 impl Network {
     fn await_relays(&self, words: &str, count: usize) {
@@ -26,14 +22,7 @@ impl Network {
 #[test]
 fn a_newcomers_wrong_survey_stops_only_itself_until_it_is_put_right() {
     let (mut network, _) = start();
-    let more = format!(
-        "[[landmark]]\nsteady = true\nname = \"mast\"\naddress = \"{}\"\nplace = \"{SYDNEY}\"",
-        network.address(MAST)
-    );
-    fs::write(network.path("more.toml"), more).unwrap();
-    network.run(&["admin", "add", "more.toml"]).ok();
-    // Nothing delays its packets, so it is in Paris.
-    network.start_node("relay-7301");
+    start_a_misplaced_mast(&mut network);
     network.await_relays("too fast", 1);
     assert!(network.run(&["status"]).out.contains("is stopped: it is nearer to"));
     network.prove("ana", "harbour", "hello");

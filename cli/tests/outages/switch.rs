@@ -13,6 +13,20 @@ use crate::common::{Network, THIS_BUILD, echo_service, own_ip};
 
 /// A node's other sockets send from an address that starts so, and ends with the node's port.
 const OTHER_SOCKETS: u32 = 0x7fff_0000;
+pub const MAST: u16 = 7301;
+/// So far that even a busy machine answers too soon.
+pub const SYDNEY: &str = "-33.9,151.2";
+
+/// Adds a landmark that is surveyed in Sydney. Nothing delays its packets, so it is in Paris.
+pub fn start_a_misplaced_mast(network: &mut Network) {
+    let more = format!(
+        "[[landmark]]\nsteady = true\nname = \"mast\"\naddress = \"{}\"\nplace = \"{SYDNEY}\"",
+        network.address(MAST)
+    );
+    std::fs::write(network.path("more.toml"), more).unwrap();
+    network.run(&["admin", "add", "more.toml"]).ok();
+    network.start_node("relay-7301");
+}
 
 /// A network on a switch, with a reporter called `ana`.
 pub fn start() -> (Network, Switch) {

@@ -1,7 +1,7 @@
 //! Whoever has seen more than the old disks hold is heard, and an audit names those whom it could not ask.
 
 use std::fs;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crate::common::{Network, PLACE, WITNESS, echo_service, eventually};
 use crate::losing::LOST;
@@ -153,9 +153,21 @@ async fn an_editor_whose_witnesses_were_all_replaced_does_not_wait_them_out() {
     network.run(&replace("60")).ok();
     network.await_status("log-0");
     network.kill(WITNESS);
-    let (home, began) = (alibi_base::Home::new(network.path("eve")), Instant::now());
-    alibi_log::Shards::find(&alibi_records::Network::of(&home).unwrap(), &home.identity().unwrap()).await.unwrap();
-    assert!(began.elapsed() < Duration::from_secs(10));
+    let home = alibi_base::Home::new(network.path("eve"));
+    let (file, key) = (alibi_records::Network::of(&home).unwrap(), home.identity().unwrap());
+    // She would wait a day for them, which no stall can be taken for.
+    let found = alibi_log::Shards::find_awaiting_witnesses(&file, &key, Duration::from_secs(24 * 3600));
+    tokio::time::timeout(Duration::from_secs(120), found).await.unwrap().unwrap();
+}
+
+#[test]
+fn adding_witnesses_outwaits_one_that_has_stalled() {
+    let mut network = Network::start();
+    network.signal(WITNESS, rustix::process::Signal::STOP);
+    network.spawn("order", &["admin", "add-witnesses", &network.address(7911), "--wait-s", "0"]);
+    std::thread::sleep(Duration::from_secs(7));
+    network.signal(WITNESS, rustix::process::Signal::CONT);
+    network.await_log("order", "has not joined yet");
 }
 
 #[test]

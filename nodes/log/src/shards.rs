@@ -43,6 +43,15 @@ impl Shards {
     ///
     /// It asks the witnesses first, so that no host which has been replaced can pass for the directory or a shard.
     pub async fn find(network: &Network, identity: &Identity) -> anyhow::Result<Self> {
+        Self::find_awaiting_witnesses(network, identity, WITNESS_TIME).await
+    }
+
+    /// The same, giving so long to silent witnesses of whose successors no shard tells.
+    pub async fn find_awaiting_witnesses(
+        network: &Network,
+        identity: &Identity,
+        patience: Duration,
+    ) -> anyhow::Result<Self> {
         let (node, mut network) = (caller(network, identity)?, network.clone());
         loop {
             let told_by_a_shard = async {
@@ -52,7 +61,7 @@ impl Shards {
                 newer_witnesses(&listed.ok()?, &network, None).await
             };
             let reading = tokio::select! {
-                reading = read_registers(&node, &network) => reading,
+                reading = read_registers(&node, &network, patience) => reading,
                 Some(set) = told_by_a_shard => {
                     network.witnesses = Some(set);
                     continue;
@@ -95,7 +104,7 @@ impl Shards {
     /// Every register once more, as of now.
     pub async fn registers_now(&self) -> anyhow::Result<BTreeMap<GroupName, Held>> {
         let witnesses = Some(self.witnesses.clone().knowing(self.witnesses.generation));
-        Ok(read_registers(&self.node, &Network { witnesses, ..self.network.clone() }).await?.groups())
+        Ok(read_registers(&self.node, &Network { witnesses, ..self.network.clone() }, WITNESS_TIME).await?.groups())
     }
 
     /// Asks any replica of a shard. A [`Refusal`](crate::calls::Refusal) can be had by downcasting the error.
@@ -110,10 +119,10 @@ pub fn is_archived(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(GroupError::Unavailable(Unavailable::Archived(_))))
 }
 
-async fn read_registers(node: &Node, network: &Network) -> anyhow::Result<Reading> {
+async fn read_registers(node: &Node, network: &Network, patience: Duration) -> anyhow::Result<Reading> {
     let witnesses =
         Witnesses::new(node, network).ok().context("no witnesses are known: ask for the present network.toml")?;
-    let reading = witnesses.read_all(WITNESS_TIME).await;
+    let reading = witnesses.read_all(patience).await;
     reading.context("cannot read the witnesses, so receipts could be missed (is network.toml up to date?)")
 }
 
