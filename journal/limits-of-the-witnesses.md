@@ -49,6 +49,12 @@ Nothing of the new network has the old addresses. 0.7.0 wrote the new `network.t
 So the operator must list them, from an earlier file, as a step of the upgrade. It matters only if the hosts that she gave up are upgraded too, since an editor of 0.8.0 cannot talk to nodes of 0.7.0.
 `known_issue_witnesses_that_release_0_7_founded_silence_the_old_ones` shows it.
 
+We searched a folder and a backup for the old address, as text and as bytes, after 0.7.0 itself had founded a set. No file had it. The retired home's blank disk would, but `status` deletes that.
+Only an empty `hosts/IP` was left, with no port and no tie to a key. These were passed over:
+
+- Dialling every such host at the usual port, with every retired key. That guesses, and the list must still be handed to each witness.
+- Having an upgraded shard answer no audit until an endpoint has called it. A sound network whose bureaus are down would then fail its audits, and a bureau that was given up with the old hosts would call them.
+
 ## Audits of the days before a founding fail for good
 
 No bug. The lost witnesses were the proof that no session of those days is missing. Endpoints' bookmarks cannot stand in for them, since an endpoint may have been revoked, or have lost its disk, and nothing says so.

@@ -12,4 +12,4 @@ The independent check of the mends to audits found it.
 
 **Cost.** Each anchor and planner syncs a small file when the anchors change, and otherwise at most every 10 s. An audit just after a log replica's start waits up to 5 s.
 
-**Left.** A shard's bookmarks are not signed, so the shard itself hears that bureau only once it is enrolled again. The restore that the operator's folder demands does that. If her folder went back too, she must see that the bureau is missing before she confirms the members.
+The shard itself heard that bureau only [after a later mend](forgotten-bureau-not-asked.md).

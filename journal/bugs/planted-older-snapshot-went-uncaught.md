@@ -6,8 +6,8 @@
 
 **Tried first.** Wiping the planners too, and stopping the lab's own follower. The landmarks were left, and in three runs no client got a circuit.
 
-**Fix.** The planted bug switches off that guard as well as the client's.
+**Tried next.** Having the plant switch off that guard as well. The honest run then hardly tested the client's refusal.
 
-**Test.** `an_older_snapshot_accepted`, unchanged.
+**Fix.** The plant removes only the client's refusal. In the test's world the planners and landmarks lose their disks too. The lab forgets its own view when the witnesses go back.
 
-**Cost.** The honest `rewind` world now tests the closing, and hardly the client's refusal.
+**Test.** `an_older_snapshot_accepted`. The built-in `rewind` world still tests the closing.
