@@ -9,7 +9,7 @@
 **Fix.** There is no key stream now. Each sector of 4 KiB is encrypted by AES-CBC, from an IV that the key, the file's name and the sector's number give. Two texts at one place show only the 16 bytes within which they begin to differ.
 A file's last 16 bytes are padded, and written again when it grows. They lie in one sector of the disk, and both versions give the old bytes, so a crash spoils nothing.
 
-**Test.** `one_text_shows_nothing_of_another_that_was_written_at_its_place`, in `infra/replica/src/store/cipher.rs`. With the encryption of files switched off, it fails, and so do the earlier tests of encrypted backups.
+**Test.** `one_text_shows_nothing_of_another_that_was_written_at_its_place`, in `infra/replica/src/store/cipher.rs`. It fails under CTR. With the encryption of files switched off, so do the other test there and `a_backup_shows_no_story_to_whoever_lacks_the_keys_and_opens_with_a_replicas`.
 
 **Cost.** A file is up to 15 bytes longer.
 
