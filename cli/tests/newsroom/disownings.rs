@@ -1,11 +1,12 @@
 //! What a sender learns when an anchor is disowned just after it has timed her, or long after.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::fs;
 use std::time::Duration;
 
 use alibi_base::Home;
-use alibi_client::mail::{Fetched, Host, Item, News};
+use alibi_client::mail::{Fetched, Host, Item, News, Outbox};
 use alibi_client::transfer::Line;
 use alibi_client::transfer::upload::Upload;
 use alibi_client::{Client, Profile, Reporter};
@@ -189,4 +190,16 @@ fn a_disowned_items_entry_has_only_the_fields_that_release_0_7_reads() {
     let released =
         "format id story posted_ms files files_bytes sealed_to state tag body_bytes begun_at stored_as terms";
     assert!(entry.keys().all(|key| released.split(' ').any(|it| it == key)), "{entry}");
+}
+
+#[test]
+fn asking_after_an_item_avoids_what_she_has_forbidden_since_but_not_what_she_set_aside_for_it() {
+    let room = Newsroom::start();
+    room.run("settings --home ana --never FR").ok();
+    room.seal("--message news --never NZ");
+    room.tend_outbox();
+    room.run("settings --home ana --never FR,FJ").ok();
+    let (ana, host) = (Reporter::open(Home::new(room.path("ana"))).unwrap(), Watchful::default());
+    tokio::runtime::Runtime::new().unwrap().block_on(Outbox::of(&ana).tend(None, &host)).unwrap();
+    assert_eq!(BTreeSet::from_iter(host.0.take()), ["FJ", "NZ"].map(|code| code.parse().unwrap()).into());
 }

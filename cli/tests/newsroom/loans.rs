@@ -226,6 +226,20 @@ fn a_file_that_is_killed_as_its_session_opens_gets_its_count_from_her_next_app()
 }
 
 #[test]
+fn the_app_hands_in_a_killed_sessions_count_by_no_relay_that_she_has_forbidden_since() {
+    let (room, link) = (Newsroom::start(), crate::link::Link::start());
+    kill_a_file_as_its_session_opens(&room);
+    room.run("settings --home ana --never FR").ok();
+    link.cut(true);
+    let mut app = Running::start(link.attach(&mut room.network.command(&["app", "--home", "ana", "--no-browser"])));
+    app.url();
+    // It ends only once it has tried.
+    rustix::process::kill_process(rustix::process::Pid::from_child(&app.child), Signal::INT).unwrap();
+    app.child.wait().unwrap();
+    assert_eq!(link.lost(), 0);
+}
+
+#[test]
 fn a_file_that_is_killed_as_its_session_opens_gets_its_count_from_her_next_command() {
     let room = Newsroom::start();
     kill_a_file_as_its_session_opens(&room);

@@ -22,7 +22,8 @@ use alibi_records::receipts::{Attempts, Content, ItemTag};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
-use super::{Mailbox, Stuck};
+use super::roster::Roster;
+use super::{Mailbox, Stuck, forbid_also};
 use crate::app::reporter::{read, write};
 use crate::transfer::upload;
 use crate::{Bureaus, Profile, Reporter, Settings};
@@ -32,6 +33,8 @@ const ENTRY: &str = "entry.toml";
 const OWN_COVER: &str = "own.sealed";
 /// It is there once the parcel that was stored is not known to have left damaged.
 const CHECKED: &str = "checked";
+/// The policy that she had saved when she posted it.
+const SAVED_THEN: &str = "saved-policy.toml";
 /// It has a byte for each attempt.
 const ATTEMPTS: &str = "attempts";
 /// The mark of [`Item::is_unasked`].
@@ -74,6 +77,9 @@ pub struct Item {
     pub(super) stored_as: Option<UploadId>,
     /// As they were when she posted it.
     pub(super) terms: Settings,
+    /// Her saved policy at that time. Release 0.7.0 did not keep it, and it is then empty.
+    #[serde(skip)]
+    saved_then: Policy,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,7 +144,12 @@ impl Item {
     pub(super) fn read(folder: &Path) -> Result<Self, BadInput> {
         let item: Self = read(&folder.join(ENTRY))?;
         let has = |mark| matches!(item.state, State::Stored { .. }) && folder.join(mark).exists();
-        Ok(Self { is_unasked: has(UNASKED), is_unjudged: has(UNJUDGED), ..item })
+        Ok(Self {
+            is_unasked: has(UNASKED),
+            is_unjudged: has(UNJUDGED),
+            saved_then: read(&folder.join(SAVED_THEN)).unwrap_or_default(),
+            ..item
+        })
     }
 
     /// Its state, with no more called Proved than is still known to be.
@@ -174,11 +185,22 @@ impl Item {
         Label { kind: Kind::Fetched, id: self.id, shelf }
     }
 
-    /// Under the terms of its posting, whatever she has saved since. It names neither the item nor its story.
+    /// Under the terms of its posting. Once it is stored, and is only asked after, that also avoids whatever she has
+    /// forbidden since. It names neither the item nor its story.
     pub(super) fn profile(&self, reporter: &Reporter, bureau: Option<&str>) -> Result<Profile, BadInput> {
         let Settings { steady, start_anywhere, .. } = reporter.settings;
         let settings = Settings { steady, start_anywhere, ..self.terms.clone() };
-        let profile = Reporter { settings, ..reporter.clone() }.profile(Settings::default(), None)?;
+        let mut profile = Reporter { settings, ..reporter.clone() }.profile(Settings::default(), None)?;
+        if let (State::Stored { bureau: at, .. }, Some(mut added)) = (&self.state, reporter.settings.policy.clone()) {
+            added.never.retain(|country| !self.saved_then.never.contains(country));
+            added.areas.retain(|area| !self.saved_then.areas.contains(area));
+            forbid_also(&mut profile.policy, &added);
+            if bureau.is_some() && Roster::known_to(reporter).is_ok_and(|known| known.forbids(at, &added)) {
+                return Err(BadInput::new(
+                    "it is in or beside a region that you now forbid; `alibi outbox --bureau` sends your items to another",
+                ));
+            }
+        }
         Ok(Profile { bureaus: bureau.map_or(profile.bureaus, Bureaus::one), ..profile })
     }
 }
@@ -217,6 +239,7 @@ impl Entry {
             body_bytes: body.metadata()?.len(),
             begun_at: None,
             stored_as: None,
+            saved_then: reporter.settings.policy.clone().unwrap_or_default(),
             terms: Settings {
                 bureau: Some(profile.bureaus.to_string()),
                 max_unproved: profile.max_unproved,
@@ -229,6 +252,7 @@ impl Entry {
         create(&draft.path().join(OWN_COVER))?.write_all(&own.seal(identity)?)?;
         fs::rename(body, draft.path().join(item.label().to_string()))?;
         write(&draft.path().join(ENTRY), &item)?;
+        write(&draft.path().join(SAVED_THEN), &item.saved_then)?;
         Mailbox::of(reporter).note_latest(&profile.policy)?;
         draft.finish(&item.id.to_string())?;
         Ok(item)

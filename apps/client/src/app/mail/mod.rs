@@ -23,7 +23,7 @@ pub use asking::Unjudged;
 pub use collecting::Collected;
 pub use entry::{Facts, Item, State};
 pub use fetched::{Fallen, Fetched};
-use joining::forbid_also;
+pub(crate) use joining::forbid_also;
 pub use mailbox::{Mailbox, Reply};
 pub use outbox::{Listing, Outbox};
 pub use roster::ask as ask_for_roster;
