@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use alibi_base::Home;
 use alibi_client::mail::{Fetched, Host, Item, News, Outbox};
@@ -12,6 +12,7 @@ use alibi_client::transfer::upload::Upload;
 use alibi_client::{Client, Profile, Reporter};
 use alibi_proof::Country;
 use alibi_protocol::service::Request;
+use alibi_records::receipts::Day;
 use alibi_stream::Carrier;
 use rustix::process::Signal;
 use serde_json::Value;
@@ -43,6 +44,10 @@ impl Host for Watchful {
     }
 
     fn tell(&self, _: &Item, _: News<'_>) {}
+}
+
+fn withdraw_the_disowning(room: &Newsroom) {
+    room.run(&format!("admin disown tower --from {}", Day(Day::of(SystemTime::now()).0 + 2))).ok();
 }
 
 fn disown_the_tower(room: &Newsroom) {
@@ -107,7 +112,7 @@ fn a_sender_learns_of_a_disowning_and_of_its_correction_after_an_editor_has_her_
     assert_eq!(ids(&room.succeed("outbox --home ana")["fallen"]), [&*timed]);
     assert!(!room.shows("ana/fetched", STORY.as_bytes()));
 
-    room.run("admin disown tower --from 2140-01-01").ok();
+    withdraw_the_disowning(&room);
     room.until("replies --home ana", |told| told["fallen"].as_array().is_some_and(Vec::is_empty));
     room.run("admin disown tower --from 2021-01-01").ok();
     let (ana, host) = (Reporter::open(Home::new(room.path("ana"))).unwrap(), Watchful::default());
@@ -156,7 +161,7 @@ fn the_outboxs_json_does_not_pass_a_disowned_item_whose_shard_is_down() {
     assert!(!is_proved(&room.succeed("outbox --home ana --list")));
 
     LOG_PORTS.iter().for_each(|port| room.network.start_node(&format!("log-{port}")));
-    room.run("admin disown tower --from 2140-01-01").ok();
+    withdraw_the_disowning(&room);
     room.until("outbox --home ana", |told| told["ok"] == true && is_proved(told));
 }
 
