@@ -19,14 +19,13 @@ use crate::turn::Turn;
 
 /// It is also each instance's turn.
 const BETWEEN_CALLS: Duration = Duration::from_secs(2);
-/// If she is not back from a visit by then, the instance that she left has failed too.
-const LONGEST_VISIT: Duration = Duration::from_secs(7);
 
 #[derive(Default)]
 pub struct Calls {
     made: usize,
     next_at: Option<Stamp>,
-    visit_until: Stamp,
+    /// Whether the instance in hand has had a connection since her last call. Its turn ends once it has none.
+    had_connection: bool,
     /// The latest call that was answered, and the nonce of the lease that she has asked for by it.
     pub asked: Option<(LinkId, u32)>,
 }
@@ -34,17 +33,18 @@ pub struct Calls {
 impl Core {
     /// Calls go by the relays of the circuit in use, so nobody new sees her address.
     pub(super) fn call_the_absent(&mut self, turn: &mut Turn) {
-        self.streams.is_visiting = !turn.reached(self.calls.visit_until);
         let active = self.circuits.with_role(Role::Active).filter(|_| self.phase == Phase::Open);
-        let needed = self.streams.instances().chain(self.prospects.sought(turn.now));
+        let needed = self.streams.instances(turn.now).into_iter().chain(self.prospects.sought(turn.now));
         let absent: Vec<Peer> = needed.filter(|it| active.is_some_and(|active| active.endpoint != it.key)).collect();
         let Some((active, proving)) =
             active.filter(|_| !absent.is_empty()).and_then(|it| Some((it, it.proving.as_ref()?)))
         else {
-            return (self.calls.next_at, self.calls.asked) = (None, None);
+            return self.calls = Calls { made: self.calls.made, ..Calls::default() };
         };
         let due = *self.calls.next_at.get_or_insert_with(|| turn.back_off(BETWEEN_CALLS, 0, BETWEEN_CALLS));
-        if !turn.reached(due) || !self.traffic.allowance.allows(turn) {
+        let is_done_here = self.streams.is_done_at(active.endpoint);
+        self.calls.had_connection |= !is_done_here;
+        if !(is_done_here && self.calls.had_connection || turn.reached(due)) || !self.traffic.allowance.allows(turn) {
             return;
         }
         let (mut hops, made) = (proving.hops.clone(), self.calls.made);
@@ -53,6 +53,7 @@ impl Core {
         let mut route = self.route_by(&hops, absent[made % absent.len()]);
         route.expected_rtt = route.expected_rtt.max(active.rtt());
         (self.calls.made, self.calls.next_at) = (made + 1, Some(turn.after(BETWEEN_CALLS)));
+        self.calls.had_connection = false;
         self.call(&route, active.link(), turn);
     }
 
@@ -69,7 +70,7 @@ impl Core {
         if self.prospects.name(instance).is_none() {
             // Contacts leave out one that is down.
             (self.dialer.stale, self.dialer.contacts_due) = (true, None);
-        } else if self.streams.instances().any(|it| it.key == instance) {
+        } else if self.streams.instances(turn.now).iter().any(|it| it.key == instance) {
             let (nonce, landmarks) = (turn.shared.random.random(), vec![instance]);
             let (at_least, proven_under, relays, answer_within_ms) = Default::default();
             let request =
@@ -83,10 +84,7 @@ impl Core {
         let instance = self.circuits[id].endpoint;
         self.calls.asked = None;
         if lease.anchors.iter().flatten().any(|it| it.entry.key == instance && it.entry.is_steady()) {
-            if self.streams.instances().next().map(|first| first.key) == self.progress.goal().map(|goal| goal.endpoint)
-            {
-                self.calls.visit_until = turn.now + LONGEST_VISIT;
-            }
+            self.progress.goal().into_iter().for_each(|goal| self.streams.visits_from(goal.endpoint, turn.now));
             // The lease in hand may be from while it was unlisted.
             self.renewal.is_doubted |= self.leases.newest() < lease.head.head.number;
             self.renewal.leaseless.retain(|(key, _)| *key != instance);

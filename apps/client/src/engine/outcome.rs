@@ -94,7 +94,7 @@ impl Core {
             proving.reply_cells = proving.course.cells(reply);
             *cells += proving.reply_cells;
             let reply = codec::decode(reply).unwrap_or(Reply::Failed(Failure::Malformed));
-            self.streams.replied(&attempt.offer.request, &reply, proving.instance);
+            self.streams.replied(&attempt.offer.request, &reply, proving.instance, turn.now);
             let reply = self.prospects.qualified(endpoint, &attempt.offer.request, reply);
             turn.tell(Event::Replied { tag: attempt.offer.tag, reply });
         }

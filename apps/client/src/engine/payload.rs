@@ -272,7 +272,7 @@ impl Core {
         let circuit = &mut self.circuits[id];
         let proving = circuit.proving.as_mut().expect("payload is cleared only where there is a proving");
         if !attempt.may_leave(proving.memory, turn.now)
-            || self.streams.is_elsewhere(&attempt.offer.request, circuit.endpoint)
+            || self.streams.is_elsewhere(&attempt.offer.request, circuit.endpoint, turn.now)
         {
             return Some((attempt, Refusal::BureauChanged));
         }

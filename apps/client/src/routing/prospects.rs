@@ -353,8 +353,9 @@ impl Prospects {
         self.get_mut(key).into_iter().for_each(|it| it.silences = 0);
     }
 
-    /// Stops passing one over, until it is silent once more.
+    /// Takes word that she goes back to one, however it compares. It is not passed over until it is silent once more.
     pub fn try_again(&mut self, key: PublicKey) {
+        self.settled = true;
         self.get_mut(key).into_iter().for_each(|it| (it.passed_until, it.silences) = (Stamp::default(), 1));
     }
 

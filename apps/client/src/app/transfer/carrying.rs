@@ -14,13 +14,16 @@ use crate::{NoReply, Refusal, Status};
 /// How long an open stream waits for a circuit: an outage of two minutes, and then the longest wait between two tries.
 pub const PATIENCE: Duration = Duration::from_secs(160);
 pub const RETRY_WAIT: Duration = Duration::from_millis(500);
+/// How long a close keeps its place at the proxy while it waits for its instance: more than one turn.
+const CLOSE_WAIT: Duration = Duration::from_secs(7);
 
 impl Line {
     /// Sends a step until it has a reply, or there is no hope of one.
     async fn persist(&self, request: Request) -> Result<(Reply, Option<Proof>), NoReply> {
         // A program that is only connecting is better told at once that payload cannot leave.
         let waits_out_refusals = matches!(request, Request::Stream { step: Step::Exchange(_), .. });
-        let (give_up, mut lost) = (Instant::now() + PATIENCE, 0);
+        let is_close = matches!(request, Request::Stream { step: Step::Close { .. }, .. });
+        let (began, mut lost) = (Instant::now(), 0);
         let why = loop {
             let answer = self.attempt(request.clone()).await;
             self.park(matches!(answer, Err(NoReply::Refused(Refusal::BureauChanged))));
@@ -32,7 +35,8 @@ impl Line {
                     }
                     return Ok((reply, Some(proof).filter(|_| lost == 0)));
                 }
-                Err(why) if self.is_over(&why) || Instant::now() > give_up => break why,
+                Err(why) if self.is_over(&why) || began.elapsed() > PATIENCE => break why,
+                Err(why @ NoReply::Refused(_)) if is_close && began.elapsed() > CLOSE_WAIT => break why,
                 Err(NoReply::Lost) => lost += 1,
                 Err(NoReply::Refused(cause)) if waits_out_refusals || cause == Refusal::BureauChanged => {
                     sleep(RETRY_WAIT).await
@@ -137,6 +141,13 @@ mod tests {
         assert!(line.call(close.clone()).await.is_err() && began.elapsed().is_zero());
         sleep(PATIENCE).await;
         assert_eq!([(); 2].map(|()| left.try_recv().ok()), [Some(close), None]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_close_for_a_dead_instance_soon_gives_up_its_place() {
+        let line = Line::new(crate::Client::answering(|_| Err(NoReply::Refused(Refusal::BureauChanged))));
+        let close = line.call(Request::Stream { id: 1, step: Step::Close { clean: true } });
+        assert!(tokio::time::timeout(CLOSE_WAIT + 2 * RETRY_WAIT, close).await.is_ok());
     }
 
     #[tokio::test(start_paused = true)]

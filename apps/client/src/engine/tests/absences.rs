@@ -57,6 +57,15 @@ fn connected(seed: u64) -> Sim {
     sim
 }
 
+/// The first has fallen silent, and she has a second connection at the other.
+fn at_both(seed: u64) -> Sim {
+    let mut sim = connected(seed);
+    sim.dead.insert(ENDPOINT);
+    assert_eq!(within_s(&mut sim, 1, piece(), 6), None);
+    connect(&mut sim, 2);
+    sim
+}
+
 #[test]
 fn a_connection_waits_for_its_instance_while_new_ones_go_to_another() {
     for seed in 0..16 {
@@ -87,10 +96,7 @@ fn a_connection_waits_for_its_instance_while_new_ones_go_to_another() {
 #[test]
 fn connections_that_overlap_all_end_up_at_one_instance_after_a_silence() {
     for seed in 0..8 {
-        let mut sim = connected(seed);
-        sim.dead.insert(ENDPOINT);
-        assert_eq!(within_s(&mut sim, 1, piece(), 6), None);
-        connect(&mut sim, 2);
+        let mut sim = at_both(seed);
         sim.dead.clear();
         for id in 3..50 {
             assert!(within_s(&mut sim, id, open("wiki"), 5).is_some(), "seed {seed}, stream {id}");
@@ -168,14 +174,9 @@ fn a_connection_outlasts_two_minutes_without_her_own_link_by_udp_and_by_tcp() {
     }
 }
 
-/// New ones go to the first instance, which so never runs out of them.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_new_connections_go_to_the_instance_that_has_the_only_lasting_one() {
-    let mut sim = connected(0);
-    sim.dead.insert(ENDPOINT);
-    assert_eq!(within_s(&mut sim, 1, piece(), 6), None);
-    connect(&mut sim, 2);
+fn new_connections_go_to_the_instance_that_has_the_only_lasting_one() {
+    let mut sim = at_both(0);
     sim.dead.clear();
     for id in 3..50 {
         assert!(within_s(&mut sim, id, open("wiki"), 5).is_some(), "stream {id}");
@@ -184,32 +185,68 @@ fn known_issue_new_connections_go_to_the_instance_that_has_the_only_lasting_one(
         }
         sim.run(Duration::from_millis(1_500));
     }
-    assert!([2, 49, 2, 49].into_iter().all(|id| within_s(&mut sim, id, piece(), 1).is_some()), "a known issue");
+    assert!([2, 49, 2, 49].into_iter().all(|id| within_s(&mut sim, id, piece(), 1).is_some()));
+}
+
+#[test]
+fn connections_that_all_last_alike_end_up_at_one_instance() {
+    for (seed, at_once) in (0..4).flat_map(|seed| [2, 3, 8].map(|at_once| (seed, at_once))) {
+        let mut sim = at_both(seed);
+        sim.dead.clear();
+        for id in 3..50 {
+            assert!(within_s(&mut sim, id, open("wiki"), 5).is_some(), "seed {seed}, stream {id}");
+            if id > at_once {
+                assert_eq!(within_s(&mut sim, id - at_once, Step::Close { clean: true }, 5), Some(Reply::Done));
+            }
+            sim.run(Duration::from_millis(1_500));
+        }
+        assert!((50 - at_once..50).all(|id| within_s(&mut sim, id, piece(), 1).is_some()), "{seed}, {at_once}");
+    }
 }
 
 /// She has one lease and one circuit for payload at a time.
 #[test]
 #[should_panic(expected = "a known issue")]
 fn known_issue_lasting_connections_at_two_instances_do_not_wait_for_their_turns() {
-    let mut sim = connected(0);
-    sim.dead.insert(ENDPOINT);
-    assert_eq!(within_s(&mut sim, 1, piece(), 6), None);
-    connect(&mut sim, 2);
+    let mut sim = at_both(0);
     sim.dead.clear();
     sim.run_s(30);
     assert!([1, 2, 1, 2].into_iter().all(|id| within_s(&mut sim, id, piece(), 1).is_some()), "a known issue");
 }
 
-/// The other instance gets it, and knows of no such stream.
 #[test]
-#[should_panic(expected = "a known issue: Failed(StreamGone)")]
-fn known_issue_the_close_of_a_connection_waits_for_its_absent_instance() {
-    let (mut sim, close) = (connected(0), Step::Close { clean: false });
-    sim.dead.insert(ENDPOINT);
-    assert_eq!(within_s(&mut sim, 1, piece(), 6), None);
-    connect(&mut sim, 2);
+fn the_close_of_a_connection_waits_for_its_absent_instance() {
+    let (mut sim, close) = (at_both(0), Step::Close { clean: false });
     let early = within_s(&mut sim, 1, close.clone(), 2);
     sim.dead.clear();
     let reply = early.or_else(|| within_s(&mut sim, 1, close, 8)).unwrap();
-    assert!(reply == Reply::Done, "a known issue: {reply:?}");
+    assert_eq!(reply, Reply::Done);
+}
+
+#[test]
+fn she_goes_back_to_an_instance_only_to_close_a_connection_and_is_soon_done_there() {
+    for seed in 0..16 {
+        let (mut sim, close, has_another) = (at_both(seed), Step::Close { clean: false }, seed < 8);
+        assert_eq!(within_s(&mut sim, 1, close.clone(), 40), None, "seed {seed}");
+        assert!(has_another || within_s(&mut sim, 2, close.clone(), 1).is_some(), "seed {seed}");
+        sim.dead.clear();
+        assert_eq!(within_s(&mut sim, 1, close, 8), Some(Reply::Done), "seed {seed}");
+        for limit_s in [2, 1, 1, 1, 1, 1, 1, 1].into_iter().filter(|_| has_another) {
+            assert_eq!(within_s(&mut sim, 2, piece(), limit_s), Some(Reply::Done), "seed {seed}");
+            sim.run_s(1);
+        }
+    }
+}
+
+/// It waits for 2 s.
+#[test]
+fn a_proxy_that_stops_closes_its_connections_at_both_instances_in_time() {
+    for seed in 0..16 {
+        let (mut sim, close) = (at_both(seed), Step::Close { clean: false });
+        sim.dead.clear();
+        assert_eq!(within_s(&mut sim, 1, piece(), 8), Some(Reply::Done), "seed {seed}");
+        for id in [1, 2] {
+            assert_eq!(within_s(&mut sim, id, close.clone(), 1), Some(Reply::Done), "seed {seed}, stream {id}");
+        }
+    }
 }
