@@ -97,10 +97,8 @@ fn so_does_one_for_which_the_circuit_is_taken_for_dead() {
     }
 }
 
-/// Looks that differ by more than the circuit's known jitter pass for an overload.
 #[test]
-#[should_panic(expected = "no shift")]
-fn known_issue_so_does_one_that_varies_a_little() {
+fn so_does_one_that_varies_a_little() {
     for seed in 0..3 {
         let mut world = world(seed, 50.0, LastMile::default(), &[120.0, 600.0]);
         world.clients.retain(|client| client.is_virtual);
@@ -118,22 +116,61 @@ fn assert_all_shift(world: &World) {
     assert!((0..world.clients.len()).all(has_shift), "no shift: seed {}, {:?}", world.settings.seed, world.events[0]);
 }
 
-/// Under `own` a circuit that is taken for dead gets no looks.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_long_delay_of_a_few_seconds_reaches_the_log_by_her_own_clock() {
+fn a_long_delay_of_a_few_seconds_reaches_the_log_by_her_own_clock() {
     for seed in 0..8 {
         let mut world = world(seed, 50.0, LastMile::default(), &[120.0, 600.0]);
         world.clients.retain(|client| !client.is_virtual);
         let delay = |(at_s, ms)| Event { at_s, action: Action::Delay { node: Node::Endpoint(0), ms } };
         world.events = [(15.0, 1_500.0), (23.0, 0.0)].map(delay).into();
-        let shifts = alibi_sim::simulate(&world, None).unwrap().shifts;
-        let has_shift = |client| shifts.iter().any(|it| it.client == client);
-        assert!((0..world.clients.len()).all(has_shift), "a known issue: seed {seed}");
+        assert_all_shift(&world);
     }
 }
 
-/// About one seed in twenty has a miss.
+/// For 8 s each of these nodes holds what it sends, for a time that keeps changing within the range.
+fn delayed(seed: u64, nodes: impl Iterator<Item = Node> + Clone, ms: Range<f64>) -> World {
+    let mut world = world(seed, 35.0, LastMile::default(), &[600.0]);
+    let uneven = |step: u32| ms.start + (ms.end - ms.start) * f64::from(step * step * 7 % 53) / 53.0;
+    let steps = (0..80).map(|step| (15.0 + f64::from(step) / 10.0, uneven(step))).chain([(23.0, 0.0)]);
+    let delay = |(at_s, ms)| nodes.clone().map(move |node| Event { at_s, action: Action::Delay { node, ms } });
+    world.events = steps.flat_map(delay).collect();
+    world
+}
+
+#[test]
+fn a_long_or_uneven_delay_on_her_own_link_reaches_the_log() {
+    for (seed, ms) in (0..3).flat_map(|seed| [250.0, 750.0, 1_450.0].map(|ms| (seed, ms))) {
+        assert_all_shift(&delayed(seed, (0..2).map(Node::Client), ms..ms + 60.0));
+    }
+}
+
+/// It is taken for an overload, which looks would feed.
+#[test]
+#[should_panic(expected = "no shift")]
+fn known_issue_so_does_one_that_is_spread_over_several_links() {
+    (0..3).for_each(|seed| assert_all_shift(&delayed(seed, (0..16).map(Node::Relay), 240.0..260.0)));
+}
+
+/// A circuit over TCP that is taken for dead must be reset, and so gets no looks.
+#[test]
+#[should_panic(expected = "no shift")]
+fn known_issue_so_does_one_beyond_her_entry_over_tcp() {
+    for seed in 0..3 {
+        let mut world = delayed(seed, [Node::Endpoint(0)].into_iter(), 1_500.0..1_500.0);
+        world.settings.network.udp_blocked = 1.0;
+        assert_all_shift(&world);
+    }
+}
+
+/// In the first two a later stage is late by less than her link's jitter. In the others a circuit takes over, and gets no payload.
+#[test]
+fn a_small_diversion_on_a_mobile_link_reaches_the_log_as_does_one_that_meets_a_standby() {
+    for (seed, at_bureau) in [(1_001, true), (1_040, true), (1_016, false), (1_018, false)] {
+        assert!(divert(seed, mobile(), at_bureau).iter().all(|took_s| took_s.is_finite()), "seed {seed}");
+    }
+}
+
+/// One that misses the limit by only a few milliseconds can pass for jitter.
 #[test]
 #[should_panic(expected = "a known issue")]
 fn known_issue_every_diversion_on_a_mobile_link_reaches_the_log() {

@@ -43,6 +43,12 @@ impl Core {
         {
             proving.lookout.overdue();
         }
+        if let WireEvent::Pong { hop: 0, rtt } | WireEvent::LatePong { hop: 0, rtt } = event
+            && let Some(proving) = &mut circuit.proving
+        {
+            let least = self.progress.chooser().and_then(|it| it.least_ping(&circuit.relays[0]));
+            proving.lookout.entry_answered(micros(rtt.saturating_sub(least.unwrap_or_default())));
+        }
         match event {
             WireEvent::Control(_) | WireEvent::Pong { .. } | WireEvent::Crowded { .. } if circuit.lingers() => {}
             WireEvent::Ready { welcome } => {
@@ -92,6 +98,7 @@ impl Core {
                 }
                 circuit.proving.iter_mut().for_each(|proving| proving.lookout.looked(timings.is_some()));
             }
+            WireEvent::LatePong { .. } => {}
             // The circuit's health has its own timer for those, and the close that follows says more.
             WireEvent::Probed { outcome: Err(Flaw::TimedOut | Flaw::Closed), .. } => {}
             // Looking for a shift must not slow her on other circuits.

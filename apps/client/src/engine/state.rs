@@ -8,7 +8,7 @@ use alibi_onion::LinkId;
 use alibi_protocol::advice::Purpose;
 use alibi_prover::{Counts, Leases, Session};
 use alibi_records::credential::Credential;
-use alibi_records::receipts::{NotSaved, SessionId};
+use alibi_records::receipts::{ClaimId, NotSaved, SessionId};
 use serde::de::DeserializeOwned;
 
 use super::calls::Calls;
@@ -51,6 +51,8 @@ pub struct Core {
     /// It starts with the first payload circuit, since it names a log shard.
     pub(super) session: Option<Session>,
     pub(super) counts: Counts,
+    /// The round trip that was to come next when she last signed a shift.
+    pub(super) shifted_before: Option<ClaimId>,
 
     pub(super) offers: Offers,
     pub(super) outbox: Outbox,
@@ -149,6 +151,7 @@ impl Core {
                 profile.max_unproved.or((profile.purpose == Purpose::SendAnyway).then_some(u32::MAX)),
                 profile.stop_after,
             ),
+            shifted_before: None,
             offers: Offers::default(),
             outbox: Outbox::new(kept),
             questions: Questions::default(),

@@ -306,8 +306,7 @@ impl Circuit {
 
     /// Ends one that is taken for dead. Over TCP only a reset keeps her kernel from sending what it holds.
     pub fn give_up(&mut self, now: Stamp) {
-        let may_linger = self.is_cued() && self.link() == Link::Udp;
-        if may_linger && self.proving.as_mut().is_some_and(|proving| proving.lookout.left_for_dead()) {
+        if self.link() == Link::Udp && self.proving.as_mut().is_some_and(|proving| proving.lookout.left_for_dead()) {
             self.wire.give_up(now);
         } else {
             self.wire.close();
@@ -319,7 +318,9 @@ impl Circuit {
         if let Some(proving) = &mut self.proving
             && let Some(slack_us) = slack_us(&proving.course, &timings)
         {
-            proving.lookout.timed(timings.stages, slack_us, self.health.slack, now);
+            let late_stage =
+                proving.course.terms().tightest(&timings).filter(|(_, us)| *us < 0).map(|(stage, _)| stage);
+            proving.lookout.timed(timings.stages, slack_us, late_stage, self.health.slack, now);
         }
     }
 

@@ -26,12 +26,18 @@ const MOST_UNANSWERED: u8 = 4;
 const FAR_US: u32 = 200_000;
 /// So that each answer is another look, although they overlap.
 const FAR_GAP: Duration = Duration::from_millis(650);
+/// A long way has jitter of its own: up to one part in so many of the time that it adds.
+const FAR_JITTER_PARTS: u32 = 4;
+/// Probes are given up soon after this, under either timing.
+const TOO_SLOW_FOR_PROBES_US: u32 = 1_000_000;
+/// What jitter may add to a stage that does not have her own link in it.
+const BACKBONE_REACH_US: u32 = 10_000;
 
 #[derive(Default)]
 pub struct Lookout {
     /// Each stage's least time.
     usual: Option<StageTimes>,
-    /// The first round trip since the circuit's latest Proved one. `None` until it has carried payload.
+    /// The first round trip since the circuit's latest Proved one. `None` until it has carried payload, or taken over.
     from_seq: Option<u64>,
     spell: Option<Box<Spell>>,
     /// Its own latest.
@@ -47,6 +53,23 @@ struct Far {
     allowed: u8,
     awaited: u8,
     next_at: Stamp,
+    /// How late the entry has answered since then. Every silence has it pinged.
+    entry_us: Option<u32>,
+}
+
+impl Far {
+    /// A longer way lengthens one link, so the entry's answer has all of its delay or none. An overload's queues are at every link.
+    fn is_at_one_link(&self, added_us: u32, slack: Slack) -> bool {
+        let none_us = BACKBONE_REACH_US.max(slack.reach_us() as u32);
+        added_us > FAR_US
+            && self.entry_us.is_some_and(|us| us <= none_us || us.abs_diff(added_us) <= added_us / FAR_JITTER_PARTS)
+    }
+
+    /// How far two times may differ and still agree, if so much is added to them.
+    fn alike_us(&self, added_us: u32, slack: Slack) -> u32 {
+        let its_own_us = if self.is_at_one_link(added_us, slack) { added_us / FAR_JITTER_PARTS } else { 0 };
+        its_own_us.max(slack.reach_us() as u32)
+    }
 }
 
 /// Times in a row that were all too late.
@@ -55,6 +78,8 @@ struct Spell {
     slack: Slack,
     /// What the latest two had to spare.
     recent_us: [Option<i32>; 2],
+    /// How much longer than usual the latest was.
+    added_us: u32,
     /// Whether any time was like one of the two before it, and how many since were not. One may have met a stall.
     was_alike: bool,
     unlike: u8,
@@ -76,27 +101,28 @@ impl Lookout {
         self.from_seq = self.from_seq.max(Some(seq + 1));
     }
 
-    /// Takes the times of a probe or a round trip, what it had to spare, and what the circuit usually has.
-    pub fn timed(&mut self, times: StageTimes, slack_us: i32, slack: Slack, now: Stamp) {
-        lower(self.usual.get_or_insert(times), &times);
-        if !self.spell.as_ref().map_or(slack, |spell| spell.slack).is_surprise(slack_us) {
-            (self.spell, self.far.has_begun, self.far.allowed) = (None, false, 0);
+    /// Takes the times of a probe or a round trip, what it had to spare, the stage that missed its limit by most, and what the
+    /// circuit usually has.
+    pub fn timed(&mut self, times: StageTimes, slack_us: i32, late_stage: Option<usize>, slack: Slack, now: Stamp) {
+        let usual = self.usual.get_or_insert(times);
+        lower(usual, &times);
+        let usual = *usual;
+        let added_to = |stage: usize| times[stage] - usual[stage];
+        // Her link's jitter explains nothing in a later stage.
+        let is_late_further_on = late_stage.is_some_and(|stage| stage > 0 && added_to(stage) > BACKBONE_REACH_US);
+        if !is_late_further_on && !self.spell.as_ref().map_or(slack, |spell| spell.slack).is_surprise(slack_us) {
+            self.spell = None;
+            self.far = Far { awaited: self.far.awaited, next_at: self.far.next_at, ..Far::default() };
             return;
         }
-        if self
-            .usual
-            .iter()
-            .flat_map(|usual| usual.iter())
-            .zip(times.iter())
-            .map(|(usual_us, us)| us - usual_us)
-            .sum::<u32>()
-            > FAR_US
-        {
+        let added_us = (0..times.len()).map(added_to).sum();
+        if added_us > FAR_US {
             self.overdue();
         }
         let begin = || Spell {
             slack,
             recent_us: [None; 2],
+            added_us,
             was_alike: false,
             unlike: 0,
             least: times,
@@ -107,10 +133,12 @@ impl Lookout {
             is_told: false,
         };
         let spell = self.spell.get_or_insert_with(|| begin().into());
-        let is_alike = |before_us: i32| before_us.abs_diff(slack_us) as f32 <= slack.reach_us();
+        let alike_us = self.far.alike_us(added_us, slack);
+        let is_alike = |before_us: i32| before_us.abs_diff(slack_us) <= alike_us;
         let is_alike = spell.recent_us.into_iter().flatten().any(is_alike);
         (spell.recent_us, spell.was_alike) = ([Some(slack_us), spell.recent_us[0]], spell.was_alike || is_alike);
         spell.unlike = if is_alike { 0 } else { spell.unlike.saturating_add(1) };
+        spell.added_us = added_us;
         lower(&mut spell.least, &times);
         if spell.look_at <= now && spell.looks < LOOKS {
             // The first look may have met a stall in another stage, or only part of the shift.
@@ -128,9 +156,32 @@ impl Lookout {
         }
     }
 
+    /// The latest two times are compared again, since they may have come first.
+    pub fn entry_answered(&mut self, late_us: u32) {
+        let was_too_slow = self.is_entry_too_slow();
+        self.far.entry_us = self.from_seq.and(Some(late_us));
+        if let Some(spell) = &mut self.spell
+            && let [Some(latest_us), Some(before_us)] = spell.recent_us
+            && latest_us.abs_diff(before_us) <= self.far.alike_us(spell.added_us, spell.slack)
+        {
+            (spell.was_alike, spell.unlike) = (true, 0);
+        }
+        if self.is_entry_too_slow() && !was_too_slow && !self.is_looking_far() && !self.is_told() {
+            self.far.allowed = 1;
+        }
+    }
+
+    fn is_entry_too_slow(&self) -> bool {
+        self.far.entry_us > Some(TOO_SLOW_FOR_PROBES_US)
+    }
+
+    fn is_told(&self) -> bool {
+        self.spell.as_ref().is_some_and(|spell| spell.is_told)
+    }
+
     /// Takes word that the circuit is taken for dead, and returns whether it must stay open, in case it is only slow.
     pub fn left_for_dead(&mut self) -> bool {
-        self.far.has_begun = self.far.awaited > 0 || self.spell.as_ref().is_some_and(|spell| spell.is_told);
+        self.far.has_begun = self.far.awaited > 0 || self.is_told();
         self.overdue();
         self.is_looking_far()
     }
@@ -139,9 +190,9 @@ impl Lookout {
         self.far.allowed + self.far.awaited > 0
     }
 
-    /// Only a circuit that `is_cued` needs to.
-    pub fn may_look_far(&mut self, is_cued: bool, turn: &mut Turn) -> bool {
-        self.far.allowed *= u8::from(is_cued);
+    /// A circuit that `can_probe` need not, unless the answers would come too late.
+    pub fn may_look_far(&mut self, can_probe: bool, turn: &mut Turn) -> bool {
+        self.far.allowed *= u8::from(!can_probe || self.is_entry_too_slow());
         self.far.allowed > 0 && turn.reached(self.far.next_at)
     }
 
@@ -153,9 +204,11 @@ impl Lookout {
     /// Takes the end of such a look, after its times.
     pub fn looked(&mut self, is_answered: bool) {
         self.far.awaited -= 1;
-        self.far.allowed = match self.spell.as_ref().filter(|spell| !spell.is_told).map(|spell| spell.unlike) {
+        let spell = self.spell.as_ref().filter(|spell| !spell.is_told);
+        self.far.allowed = match spell.map(|spell| spell.unlike) {
             Some(_) if !is_answered => self.far.allowed,
             Some(0) => MOST_UNANSWERED,
+            Some(1) if spell.is_some_and(|it| self.far.is_at_one_link(it.added_us, it.slack)) => MOST_UNANSWERED,
             // The first time may have met only a part of the shift.
             Some(1 | 2) => 1,
             _ => 0,
@@ -176,7 +229,8 @@ impl Lookout {
     /// One that keeps changing may be an overload, and adds nothing to the probes of a circuit that `is_doubted`.
     pub fn may_probe(&self, is_doubted: bool, allowance: &mut Allowance, turn: &mut Turn) -> bool {
         self.spell.as_ref().filter(|spell| self.is_probing() && turn.reached(spell.probe_at)).is_some_and(|spell| {
-            let is_steady = spell.unlike < 2 && spell.unanswered < 2 && (spell.was_alike || !is_doubted);
+            let is_likely = spell.was_alike || !is_doubted || self.far.is_at_one_link(spell.added_us, spell.slack);
+            let is_steady = spell.unlike < 2 && spell.unanswered < 2 && is_likely;
             is_steady || !is_doubted && allowance.take(turn)
         })
     }

@@ -67,6 +67,11 @@ pub enum Event {
         hop: usize,
         rtt: Duration,
     },
+    /// The same, after another ping had left.
+    LatePong {
+        hop: usize,
+        rtt: Duration,
+    },
     /// A relay is overloaded, and will close the circuit unless its payload stops. Control messages and replies
     /// still pass.
     Crowded {

@@ -96,6 +96,8 @@ struct Ping {
     wanted: bool,
     /// The latest one's value, and when it left.
     sent: Option<(u32, Stamp)>,
+    /// The first that a later one replaced before it had an answer.
+    overdue: Option<(u32, Stamp)>,
 }
 
 impl ClientCircuit {
@@ -511,8 +513,12 @@ impl ClientCircuit {
 
     fn note(&mut self, now: Stamp, hop: usize, note: Note) -> Option<()> {
         if let Note::Ping(value) = note {
-            let (_, sent) = self.pings[hop].sent.take_if(|(ours, _)| *ours == value)?;
-            self.shared.events.push_back(Event::Pong { hop, rtt: now.at_most_since(sent) });
+            let Ping { sent, overdue, .. } = &mut self.pings[hop];
+            let [rtt, late] = [sent, &mut *overdue]
+                .map(|ping| ping.take_if(|(ours, _)| *ours == value).map(|(_, left)| now.at_most_since(left)));
+            let event = rtt.map(|rtt| Event::Pong { hop, rtt }).or(late.map(|rtt| Event::LatePong { hop, rtt }))?;
+            *overdue = None;
+            self.shared.events.push_back(event);
         }
         if note == Note::Crowded {
             self.shared.events.push_back(Event::Crowded { hop });

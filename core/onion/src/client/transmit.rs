@@ -153,6 +153,7 @@ impl ClientCircuit {
     fn send_pings(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
         for (hop, ping) in self.pings.iter_mut().enumerate().filter(|(_, ping)| ping.wanted) {
             let value = self.rng.random();
+            ping.overdue = ping.overdue.filter(|(_, left)| now < *left + LOOK_TIME).or(ping.sent);
             (ping.wanted, ping.sent) = (false, Some((value, now)));
             self.onion.tell_relay(hop, Note::Ping(value), out);
         }
