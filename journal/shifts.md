@@ -71,7 +71,7 @@ On seeds 2000 to 2019, run once after all three, each link had 240 of 240 in the
 
 The second and third changes (4ea2e9d6) were then taken back. With them, the simulator's nearly full machine proved 15.0% against 53.5% with room, which is under the test's bar of three tenths.
 The probable cause is that a look back does not wait for the allowance, and an overload leaves many clients without a circuit.
-So about one mobile diversion in a hundred is still missed.
+So about one mobile diversion in a hundred was still missed, until [a later mend](bugs/uneven-diversion-raises-no-alert.md).
 
 They were tried once more, with a look back that waits for the allowance. The overload tests then pass. On seeds 1000 to 1099, 2 of 600 mobile diversions were missed, against 5 without the changes.
 So few cannot show a gain, and the two misses were on new seeds, so this was not kept. All seven were diversions at the bureau, of a reporter who sends 100 round trips a second.

@@ -13,6 +13,4 @@ One that is taken for dead ends its payload as before, and stays open for its lo
 **Tests.** `a_delay_that_is_longer_than_a_circuit_waits_for_its_cues_reaches_the_log`, `so_does_one_for_which_the_circuit_is_taken_for_dead`. On real processes, all eight diversions of 300 to 2,000 ms raised alerts.
 
 **Cost.** Looks feed an overload. On a nearly full simulated machine with every client under `echo`, the share Proved fell from 0.34 of its usual value to 0.25, as a mean of six seeds. That was measured while looks still moved the circuit's timers.
-Looks under `own` too were tried, and failed the tests of overload, so there a delay of 1.5 s that lasts only 8 s is mostly missed.
-
-**Still open.** An independent test added jitter of 25 ms each way to the diversion, and 5 of 18 raised no alert under `echo`, against 1 of 18 under `own`. By reading, looks end after three that differ by more than the circuit's known jitter. Scaling that with the size of the miss is untried, and must pass the tests of overload. `known_issue_so_does_one_that_varies_a_little` shows it.
+Looks at every slow circuit under `own` too were tried, and failed the tests of overload. [A later mend](uneven-diversion-raises-no-alert.md) covers most of what that left.

@@ -18,4 +18,4 @@ The directory cannot tell her to give up sooner, since it unlists an instance th
 
 **Cost.** A dead instance's connections hang until it restarts, or for 160 s. While two instances have connections, each waits about 3 s for its turn. Ending that takes a lease and a circuit for each instance at once, so it is a known issue.
 
-**Still open.** An independent test found needless turns in two cases, with stalls of up to 5.3 s. Their causes are read, not traced. New connections go to the first instance, even if the only lasting one is at the other: see `known_issue_new_connections_go_to_the_instance_that_has_the_only_lasting_one`. And if the first of three is dead, no visit begins, so they go to both others; that case has no test. The fix stays, since a stall is better than a cut connection.
+Needless turns, and closes that went astray, [were mended later](close-goes-to-other-instance.md).
