@@ -14,10 +14,10 @@ use alibi_rpc::Node;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const PROBE_TIME: Duration = Duration::from_secs(10);
-/// For a span over a slow line, beside all the others that are on their way.
+/// How long a read waits while her line brings nothing.
 const READ_TIME: Duration = Duration::from_secs(300);
 /// Enough for an election in the directory, or a restart of the inbox.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -84,13 +84,12 @@ impl Bureau {
 
     /// Every ask may be repeated, so one that fails on its way is made once more, by a way that answers then.
     pub async fn ask(&self, ask: Ask) -> Result<Answer, Unreached> {
-        let limit = if matches!(ask, Ask::ReadItem { .. } | Ask::List(_)) { READ_TIME } else { AskInbox::TIMEOUT };
         let way = self.way().await?;
-        if let Ok(answer) = self.ask_by(way, ask.clone(), limit).await {
+        if let Ok(answer) = self.ask_by(way, ask.clone()).await {
             return Ok(answer);
         }
         self.found.lock().await.take_if(|found| *found == Ok(way));
-        self.ask_by(self.way().await?, ask, limit).await
+        self.ask_by(self.way().await?, ask).await
     }
 
     async fn way(&self) -> Result<Way, Unreached> {
@@ -107,7 +106,8 @@ impl Bureau {
     /// The way that answers first.
     async fn probe(&self) -> Result<Way, Unreached> {
         let probe = |way: Way| async move {
-            self.ask_by(way, Ask::List(Search::Items(Vec::new())), PROBE_TIME).await.map(|_| way)
+            let answer = timeout(PROBE_TIME, self.ask_by(way, Ask::List(Search::Items(Vec::new())))).await;
+            answer.unwrap_or(Err(Unreached::Silent)).map(|_| way)
         };
         let (mut probes, mut why) =
             (FuturesUnordered::from_iter(self.ways.iter().copied().map(probe)), Unreached::Silent);
@@ -121,8 +121,9 @@ impl Bureau {
         Err(why)
     }
 
-    async fn ask_by(&self, (replica, endpoint): Way, ask: Ask, limit: Duration) -> Result<Answer, Unreached> {
-        match self.node.call(replica, &AskInbox { endpoint, ask }, limit).await {
+    async fn ask_by(&self, (replica, endpoint): Way, ask: Ask) -> Result<Answer, Unreached> {
+        let patience = if matches!(ask, Ask::ReadItem { .. } | Ask::List(_)) { READ_TIME } else { AskInbox::TIMEOUT };
+        match self.node.download(replica, &AskInbox { endpoint, ask }, patience).await {
             Ok(Ok(Some(Answer::Failed(why @ (Failure::NoInbox | Failure::InboxDown))))) => Err(why.into()),
             Ok(Ok(Some(answer))) => Ok(answer),
             _ => Err(Unreached::Silent),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use alibi_base::version::RELEASE;
 use alibi_base::{Hash, Identity, Peer, PublicKey};
 use quinn::{Connection, Endpoint, ServerConfig};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::dial::Dialler;
 use crate::passing::{Fellows, PASS_ON};
@@ -19,6 +19,9 @@ use crate::{Call, Error, frame, tls, transport};
 
 /// A live peer acknowledges a request within three RTTs and this long.
 const ACKNOWLEDGEMENT: Duration = Duration::from_millis(250);
+const LONGEST_DOWNLOAD: Duration = Duration::from_secs(7 * 24 * 3600);
+/// A download's patience is counted in so many steps.
+const LOOKS: u32 = 20;
 
 /// One identity on one UDP port. Clones share it, and it closes with the last of them.
 #[derive(Clone)]
@@ -175,6 +178,24 @@ impl Node {
         timeout: Duration,
     ) -> Result<(C::Reply, Line), Error> {
         self.call_as(peer, &frame::tag::<C>(), call, timeout).await
+    }
+
+    /// Makes a call that shares a line of any speed with others. It times out only once no part of any reply has come from
+    /// the peer for so long.
+    pub async fn download<C: Call>(&self, peer: Peer, call: &C, patience: Duration) -> Result<C::Reply, Error> {
+        let parts = || self.0.dialler.current(peer).map(|connection| connection.stats().frame_rx.stream);
+        let stall = async {
+            let mut idle_looks = 0;
+            while idle_looks < LOOKS {
+                let before = parts();
+                sleep(patience / LOOKS).await;
+                idle_looks = if parts() == before { idle_looks + 1 } else { 0 };
+            }
+        };
+        tokio::select! {
+            reply = self.call(peer, call, LONGEST_DOWNLOAD) => reply,
+            () = stall => Err(Error::TimedOut),
+        }
     }
 
     /// Calls the node with the key `to` by way of `helper`, which must [pass calls on](Node::pass_on_among) to it.

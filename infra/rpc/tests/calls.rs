@@ -231,3 +231,18 @@ async fn a_port_that_is_only_for_calling_sends_no_trains() {
     let segments = |address: &str| alibi_net::quic::bind(address.parse().unwrap()).unwrap().max_transmit_segments();
     assert!(segments("0.0.0.0:0") == 1 && segments("127.0.0.1:0") > 1);
 }
+
+#[tokio::test]
+async fn a_download_times_out_only_once_its_line_brings_nothing() {
+    let (server, client, patience) = (node(1), node(2), Duration::from_secs(2));
+    serve_fill(&server, |_| true);
+    server.serve(|_| true, |_, Poll| std::future::pending());
+    let fill = async || client.call(server.peer(), &Fill(1), PATIENCE).await.unwrap();
+    fill().await;
+    let mut download = std::pin::pin!(client.download(server.peer(), &Poll, patience));
+    for _ in 0..80 {
+        assert!(tokio::time::timeout(patience / 40, &mut download).await.is_err(), "it has ended behind others");
+        fill().await;
+    }
+    assert_eq!(download.await, Err(Error::TimedOut));
+}
