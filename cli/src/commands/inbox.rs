@@ -107,9 +107,11 @@ impl Task {
                 let (held, new) = (counted(done.held, "item"), counted_as(done.copied, "is", "are"));
                 writeln!(stdout(), "The backup holds {held}, of which {new} new.")?;
                 anyhow::ensure!(
-                    done.changed == 0,
-                    "it lacks {}, whose every copy is changed or damaged",
-                    counted(done.changed, "item")
+                    done.changed.is_empty(),
+                    "it lacks {}, whose every copy is changed or damaged. Restore another backup, or else save what you can \
+                     of those copies, and give them up with `alibi inbox remove`: {}",
+                    counted(done.changed.len(), "item"),
+                    Vec::from_iter(done.changed.iter().map(ToString::to_string)).join(" ")
                 );
             }
             Self::Restore { inbox, from } => {

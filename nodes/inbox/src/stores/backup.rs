@@ -22,7 +22,7 @@ pub struct Outcome {
     /// The items that the backup holds.
     pub held: u64,
     /// The items that the stores have recorded, but only changed or damaged copies of, and which the backup lacks.
-    pub changed: u64,
+    pub changed: Vec<Name>,
 }
 
 /// Adds what the backup lacks, and replaces its damaged copies.
@@ -105,7 +105,7 @@ impl Stores {
             );
         }
         let is_changed = |name: &&Name| !after.accounts_for(name) && after.count(name, Holding::Spoilt) > 0;
-        let (held, changed) = (saved.copies().count() as u64, missed.into_iter().filter(is_changed).count() as u64);
+        let (held, changed) = (saved.copies().count() as u64, missed.into_iter().filter(is_changed).cloned().collect());
         Ok(Outcome { copied: copied + second.copied, held, changed })
     }
 
@@ -125,7 +125,7 @@ impl Stores {
         let items_are = counted_as(spoilt, "item is", "items are");
         ensure!(spoilt == 0, "{items_are} damaged or gone in the backup, and in no store; the rest were restored");
         let copied = filled.iter().map(|filled| filled.copied).sum();
-        Ok(Outcome { copied, held: saved.copies().count() as u64, changed: 0 })
+        Ok(Outcome { copied, held: saved.copies().count() as u64, changed: Vec::new() })
     }
 }
 
