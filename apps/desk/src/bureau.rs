@@ -1,5 +1,6 @@
 //! Asking a bureau's inbox, by way of any replica of the directory and any of the bureau's instances.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Seek;
 use std::os::unix::fs::FileExt;
@@ -29,6 +30,8 @@ const MOST_SETBACKS: usize = 3;
 pub enum Unreached {
     #[error("none of its instances answers, through any replica of the directory")]
     Silent,
+    #[error("an instance that may have its inbox does not answer")]
+    PartlySilent,
     #[error(transparent)]
     Inbox(#[from] Failure),
 }
@@ -82,6 +85,10 @@ impl Bureau {
         }
     }
 
+    pub async fn has_no_inbox(&self) -> bool {
+        self.way().await == Err(Failure::NoInbox.into())
+    }
+
     /// Every ask may be repeated, so one that fails on its way is made once more, by a way that answers then.
     pub async fn ask(&self, ask: Ask) -> Result<Answer, Unreached> {
         let way = self.way().await?;
@@ -103,22 +110,27 @@ impl Bureau {
         found.clone().expect("the loop has ended")
     }
 
-    /// The way that answers first.
+    /// The way that answers first. It takes every instance's word to show that there is no inbox.
     async fn probe(&self) -> Result<Way, Unreached> {
         let probe = |way: Way| async move {
             let answer = timeout(PROBE_TIME, self.ask_by(way, Ask::List(Search::Items(Vec::new())))).await;
-            answer.unwrap_or(Err(Unreached::Silent)).map(|_| way)
+            (way, answer.unwrap_or(Err(Unreached::Silent)))
         };
-        let (mut probes, mut why) =
-            (FuturesUnordered::from_iter(self.ways.iter().copied().map(probe)), Unreached::Silent);
-        while let Some(outcome) = probes.next().await {
+        let (mut probes, mut why) = (FuturesUnordered::from_iter(self.ways.iter().copied().map(probe)), None);
+        let mut without = BTreeSet::new();
+        while let Some((way @ (_, instance), outcome)) = probes.next().await {
             match outcome {
-                Ok(way) => return Ok(way),
+                Ok(_) => return Ok(way),
                 Err(Unreached::Silent) => {}
-                Err(told) => why = told,
+                Err(Unreached::Inbox(Failure::NoInbox)) => _ = without.insert(instance),
+                Err(told) => why = Some(told),
             }
         }
-        Err(why)
+        Err(why.unwrap_or(match self.ways.iter().all(|(_, instance)| without.contains(instance)) {
+            _ if without.is_empty() => Unreached::Silent,
+            true => Failure::NoInbox.into(),
+            false => Unreached::PartlySilent,
+        }))
     }
 
     async fn ask_by(&self, (replica, endpoint): Way, ask: Ask) -> Result<Answer, Unreached> {

@@ -38,6 +38,43 @@ fn an_item_and_a_reply_outlive_their_bureau() {
     room.run("replies --home ana").fails(1, "");
 }
 
+fn give_up_inbox(room: &mut Newsroom, endpoint: &str) {
+    let path = room.network.home_of(endpoint).join("node.toml");
+    let mut settings: toml::Table = alibi_base::files::read_toml(&path).unwrap();
+    let services = settings["services"].as_table_mut().unwrap();
+    services.remove("inbox").unwrap();
+    services
+        .insert("wiki".into(), toml::Table::from_iter([("address".into(), room.network.address(7809).into())]).into());
+    alibi_base::files::write_toml(&path, &settings).unwrap();
+    room.network.kill(endpoint);
+    room.network.start_node(endpoint);
+}
+
+#[test]
+fn an_item_and_a_reply_outlive_their_bureaus_inbox() {
+    let mut room = with_lyon();
+    let answered = room.seal("--message news --bureau lyon");
+    room.tend_outbox();
+    room.fetch_all("edna");
+    room.reply(&answered, "before");
+    let unfetched = room.seal("--message more --bureau lyon");
+    assert_eq!(room.tend_outbox(), [&*unfetched]);
+    room.succeed("outbox --home ana --bureau any");
+    give_up_inbox(&mut room, "endpoint-7401");
+
+    room.fetch("edna");
+    assert!(room.shows("site", b"file-reply-"), "the reply is at no bureau");
+    room.until("outbox --home ana", |told| told["items"][0]["state"]["bureau"] == "paris");
+    assert_eq!(room.fetch_all("edna"), [&*answered, &unfetched]);
+    room.reply(&answered, "after");
+    let told = room.succeed("replies --home ana");
+    assert_eq!([0, 1].map(|it| &told["replies"][it]["reply"]["message"]), ["before", "after"]);
+
+    give_up_inbox(&mut room, "endpoint-7400");
+    assert!(room.fetch("edna")["stranded_replies"].to_string().contains("no bureau has an inbox"));
+    room.run("replies --home ana").fails(1, "");
+}
+
 #[test]
 fn replies_are_found_at_a_bureau_that_her_home_does_not_know_of() {
     let mut room = with_lyon();

@@ -5,17 +5,17 @@ use std::time::Duration;
 
 use alibi_base::codec;
 use alibi_protocol::mail::{self, Answer, Ask, Held, MAX_ANSWER_BYTES, Search};
-use alibi_protocol::service::{Reply, Request, UPLOAD_PORT};
+use alibi_protocol::service::{Failure, Reply, Request, UPLOAD_PORT};
 use alibi_protocol::upload::frame;
 use alibi_records::masthead::{Masthead, SignedMasthead};
 use alibi_records::receipts::{Attempts, ItemTag};
-use alibi_stream::{Carrier, PIECE_BYTES, Stream};
+use alibi_stream::{Carrier, PIECE_BYTES, Stream, StreamError};
 use anyhow::Context;
 use tokio::io::{AsyncWriteExt, DuplexStream};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use super::proved::ProvedOnly;
+use super::proved::{ProvedOnly, Unbrought};
 use super::{Host, unless_stopped};
 use crate::transfer::{Line, News};
 use crate::{Profile, Reporter};
@@ -88,6 +88,11 @@ pub async fn is_cleared(line: &Line, item: ItemTag) -> anyhow::Result<Result<boo
         Err(_) | Ok(Attempts { is_unanswered: true, .. }) => Err(Unjudged),
         Ok(told) => Ok(matches!(told, Attempts { sessions: 1.., lost: 0, is_exposed: false, is_partial: false, .. })),
     })
+}
+
+/// Whether a visit has failed because no instance of the bureau lists an inbox. It then has nothing, as if it had left.
+pub fn has_no_inbox(why: &anyhow::Error) -> bool {
+    matches!(why.downcast_ref(), Some(StreamError::<Unbrought>::Endpoint(Failure::Unlisted { .. })))
 }
 
 /// A connection to a bureau's inbox. All that is read from it came by Proved round trips.

@@ -20,7 +20,7 @@ use anyhow::{Context, anyhow};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
-use super::asking::{CLOSE_PATIENCE, Counter, READ_PATIENCE, Spent, is_spent};
+use super::asking::{CLOSE_PATIENCE, Counter, READ_PATIENCE, Spent, has_no_inbox, is_spent};
 use super::entry::TURN_POLL;
 use super::mailbox::open;
 use super::proved::Unbrought;
@@ -150,11 +150,17 @@ impl Mailbox<'_> {
                 failed.extend(outcome.err().map(|why| (name, why)));
             }
         }
-        let may_be_anywhere = has_chosen || expected.is_empty() || expected.iter().any(|name| collected.has_left(name));
+        // Desks move replies from a bureau that has given up its inbox. That helps only if she can ask another.
+        let has_another = asks_all && collected.asked.iter().any(|name| failed.iter().all(|(it, _)| it != name));
+        let closed = failed.iter().filter(|(_, why)| has_another && has_no_inbox(why));
+        let closed = BTreeSet::from_iter(closed.map(|(name, _)| name.clone()));
+        let may_be_anywhere = has_chosen
+            || expected.is_empty()
+            || expected.iter().any(|name| collected.has_left(name) || closed.contains(name));
         for (name, why) in failed {
             let has_left = asks_all && collected.has_left(&name);
             let is_saved = profile.bureaus != Bureaus::Any && profile.bureaus.allows(&name);
-            let is_expected = collected.expected.contains(&name)
+            let is_expected = collected.expected.contains(&name) && !closed.contains(&name)
                 || (may_be_anywhere || is_saved || is_outage(&why)) && could_post_there(&why);
             let why = why.context(format!("cannot ask the bureau {name}"));
             match is_expected || why.is::<Interrupted>() {
@@ -407,8 +413,7 @@ fn is_her_own(why: &anyhow::Error) -> bool {
 
 /// False of a bureau that her policy rules out, or that has no inbox.
 fn could_post_there(why: &anyhow::Error) -> bool {
-    !matches!(why.downcast_ref(), Some(Refusal::Plan(refusal)) if refusal.cause.rules_out_proof())
-        && !matches!(why.downcast_ref(), Some(StreamError::<Unbrought>::Endpoint(Failure::Unlisted { .. })))
+    !matches!(why.downcast_ref(), Some(Refusal::Plan(refusal)) if refusal.cause.rules_out_proof()) && !has_no_inbox(why)
 }
 
 /// False if a planner found no way to prove, which may never change.

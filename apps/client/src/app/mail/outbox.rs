@@ -13,7 +13,7 @@ use anyhow::Context;
 use foldhash::HashMap;
 use tokio::task::spawn_blocking;
 
-use super::asking::{Counter, Spent, Unjudged, disowned, in_session, is_cleared, is_spent, masthead};
+use super::asking::{Counter, Spent, Unjudged, disowned, has_no_inbox, in_session, is_cleared, is_spent, masthead};
 use super::entry::{self, Entry, TURN_POLL, UNASKED, UNJUDGED};
 use super::sending::{Attempt, Resting, Wanted};
 use super::{
@@ -59,6 +59,7 @@ struct Standing {
     cleared: BTreeSet<ItemId>,
     /// The log has not said whether a disowned anchor timed them.
     unjudged: BTreeSet<ItemId>,
+    has_no_inbox: bool,
 }
 
 impl<'a> Outbox<'a> {
@@ -304,6 +305,7 @@ impl<'a> Outbox<'a> {
         };
         let standing = match in_session(reporter, profile.clone(), host, ask).await {
             Ok(standing) => standing,
+            Err(why) if has_no_inbox(&why) => Standing { has_no_inbox: true, ..Standing::default() },
             Err(why) if roster::may_have_left(&why) => match roster::learn(reporter, profile, host).await {
                 Ok(known) if !known.contains(bureau) => Standing::default(),
                 Err(stop) if stop.is::<Spent>() => return Err(stop),
@@ -351,7 +353,10 @@ impl<'a> Outbox<'a> {
                         }
                     })?
                 }
-                _ => entry.change(|item| item.state = State::Waiting { trouble: None })?,
+                _ => entry.change(|item| {
+                    item.state = State::Waiting { trouble: None };
+                    item.begun_at.take_if(|_| standing.has_no_inbox);
+                })?,
             }
             if standing.disowned.contains_key(&item.id) && !matches!(news, News::Disowned) {
                 host.tell(item, News::Disowned);
