@@ -200,3 +200,29 @@ fn a_sender_who_forbids_her_saved_bureau_learns_of_a_disowning_at_another() {
     room.run("admin disown paris --from 2020-01-01").ok();
     room.until("outbox --home ana", |told| crate::ids(&told["fallen"]) == [&*item]);
 }
+
+#[test]
+fn an_item_that_meets_a_dead_inbox_goes_to_another_bureau() {
+    let mut room = with_lyon();
+    // Only a bureau that she knows of can be tried.
+    room.succeed("send note --home ana --bureau lyon");
+    let is_lyon_best = room.succeed("send note --home ana --bureau any")["bureau"] == "lyon";
+    room.network.kill(if is_lyon_best { "lyon" } else { "inbox" });
+    let item = room.seal("--message news --bureau any");
+    room.network.spawn("outbox", &["outbox", "--home", "ana", "--watch"]);
+    let (stores, name) = (if is_lyon_best { "site" } else { "lyon" }, format!("file-item-{item}"));
+    crate::eventually("the other bureau has it", || room.shows(stores, name.as_bytes()).then_some(()).ok_or(()));
+}
+
+#[test]
+fn an_item_leaves_the_bureau_that_it_began_at_if_that_refuses_it() {
+    let mut room = with_lyon();
+    room.succeed("send note --home ana --bureau lyon");
+    room.network.kill("lyon");
+    let entry = room.path(&format!("ana/outbox/{}/entry.toml", room.seal("--message news --bureau lyon")));
+    room.network.spawn("outbox", &["outbox", "--home", "ana", "--watch"]);
+    crate::eventually("it has begun", || fs::read_to_string(&entry).unwrap().find("begun_at").ok_or(()));
+    room.network.kill("outbox");
+    give_up_inbox(&mut room, "endpoint-7401");
+    room.until("outbox --home ana --bureau any", |told| told["items"][0]["state"]["bureau"] == "paris");
+}

@@ -1,5 +1,7 @@
 //! One attempt to have a bureau store one item, in a session of its own.
 
+mod shunning;
+
 use std::time::Duration;
 
 use alibi_protocol::mail::{self, Search};
@@ -7,16 +9,22 @@ use alibi_protocol::service::{Reply, Request};
 use alibi_records::masthead::{Masthead, SignedMasthead};
 use alibi_records::receipts::Attempts;
 use alibi_stream::Carrier;
-use anyhow::Context;
+use anyhow::{Context, anyhow};
+use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
+use self::shunning::Shunned;
 use super::asking::{CLOSE_PATIENCE, Counter, Spent, hang_up, is_spent, masthead};
 use super::entry::Entry;
 use super::{Facts, Fetched, Host, Interrupted, Mailbox, News, State, roster, unless_stopped};
-use crate::transfer::upload::{Guard, Upload};
+use crate::transfer::upload::{Guard, Progress, Upload};
 use crate::transfer::{Account, Line, Tally};
 use crate::{Bureaus, Profile, Refusal, Reporter, Unfinished};
 
+/// How long a new item waits for an inbox's first word, if it may go to another bureau.
+const FIRST_WORD: Duration = Duration::from_secs(15);
+const BLAME_PATIENCE: Duration = Duration::from_secs(10);
 const UNHEEDING_ATTEMPTS: u64 = 10;
 /// After so many, each attempt waits half a minute longer than the last. Those that can be counted then last for 150 days.
 const RESTLESS_ATTEMPTS: u64 = 60;
@@ -109,6 +117,9 @@ impl<H: Host> Attempt<'_, H> {
         };
         let (line, profile) = self.connect_as_chosen(false).await?;
         let found = unless_stopped(self.host, unless_wanted(self.entry.wanted(), look(line.clone()))).await;
+        if found.is_err() {
+            self.blame_inbox(&line).await;
+        }
         hang_up(&line, profile.stop_after).await.and(found)?;
         self.connect_as_chosen(true).await
     }
@@ -132,7 +143,7 @@ impl<H: Host> Attempt<'_, H> {
         self.connect_as_chosen(true).await
     }
 
-    /// To the bureau at which the item began, or else to any that she chose.
+    /// To the bureau at which the item began, or else to any that she chose. Those whose inboxes have failed it come last.
     async fn connect_as_chosen(&self, is_attempt: bool) -> anyhow::Result<(Line, Profile)> {
         let item = self.entry.item();
         let connect = async |profile| {
@@ -146,9 +157,30 @@ impl<H: Host> Attempt<'_, H> {
         };
         let chosen = item.profile(self.reporter, None)?;
         let begun_at = item.begun_at.as_deref().filter(|_| !chosen.bureaus.is_one());
-        match connect(item.profile(self.reporter, begun_at)?).await {
-            Err(why) if begun_at.is_some() && !why.is::<Wanted>() => connect(chosen).await,
-            connected => connected,
+        let (shunned, mut first) = (Shunned::by(self.entry), Vec::new());
+        first.extend(begun_at.filter(|it| !shunned.names.contains(*it)).map(Bureaus::one));
+        first.extend(shunned.names.first().and_then(|_| shunned.others(self.reporter, &chosen)));
+        for bureaus in first {
+            match connect(Profile { bureaus, ..chosen.clone() }).await {
+                Err(why) if !why.is::<Wanted>() && !why.is::<Interrupted>() => {}
+                connected => return connected,
+            }
+        }
+        connect(chosen).await.inspect(|_| shunned.forget())
+    }
+
+    fn may_leave(&self, bureau: &str) -> bool {
+        let (chosen, shunned) = (self.entry.item().profile(self.reporter, None), Shunned::by(self.entry).and(bureau));
+        chosen.is_ok_and(|chosen| shunned.others(self.reporter, &chosen).is_some())
+    }
+
+    /// A failure is the inbox's if its bureau still answers. Her own link's must not cost her what she has uploaded.
+    async fn blame_inbox(&self, line: &Line) {
+        let has_choice = self.entry.item().profile(self.reporter, None).is_ok_and(|it| !it.bureaus.is_one());
+        let Some(bureau) = line.client().last_bureau().filter(|_| has_choice) else { return };
+        let answer = unless_stopped(self.host, unless_wanted(self.entry.wanted(), roster::ask(line)));
+        if let Ok(Ok(_)) = timeout(BLAME_PATIENCE, answer).await {
+            Shunned::by(self.entry).and(&bureau).save();
         }
     }
 
@@ -197,6 +229,7 @@ impl<H: Host> Attempt<'_, H> {
         Fetched::of(self.reporter).note_released().ok();
         mailbox.expect_replies_at(&bureau, &profile.policy)?;
         self.entry.address(self.reporter, signed, masthead.keys(), mailbox.key().shelf())?;
+        let is_hasty = self.entry.item().begun_at.is_none() && self.may_leave(&bureau);
         self.entry.change(|item| item.begun_at = Some(bureau.clone()))?;
         let (parcel, reporter) = (self.entry.parcel(), self.reporter.clone());
         let check = self.entry.checker(reporter.clone());
@@ -214,9 +247,24 @@ impl<H: Host> Attempt<'_, H> {
             anyhow::ensure!(remain, "an editor has left its story, so it is sealed afresh");
             Ok(())
         };
-        let tell = |progress| self.host.tell(item, News::Progress(progress, line));
+        let heard = Notify::new();
+        let tell = |progress| {
+            if !matches!(progress, Progress::Waiting(_)) {
+                heard.notify_one();
+            }
+            self.host.tell(item, News::Progress(progress, line))
+        };
         let guard = Guard { from: item.body_bytes, check: are_editors_still };
-        let sent = unless_stopped(self.host, upload.send_guarded(line, guard, tell)).await;
+        let sent = tokio::select! {
+            biased;
+            sent = unless_stopped(self.host, upload.send_guarded(line, guard, tell)) => sent,
+            Err(_) = timeout(FIRST_WORD, heard.notified()), if is_hasty => {
+                Err(anyhow!("no answer comes from the inbox of {bureau}"))
+            }
+        };
+        if sent.is_err() {
+            self.blame_inbox(line).await;
+        }
         if sent.is_err() && upload.may_have_arrived() {
             self.host.tell(item, News::MayHaveArrived);
         }
