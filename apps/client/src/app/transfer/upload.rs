@@ -114,7 +114,11 @@ impl Upload {
         let (record, choice) = (Record::open(&reporter.home, item)?, record::choice(&service, &profile.bureaus));
         let known = record.kept().other_tags.iter().copied().chain([as_typed]);
         let spellings = is_spelled.then(|| Spellings::find(reporter, &manifest, own, known)).transpose()?;
-        let fresh = || (secret(reporter, item, &manifest), None);
+        // An endpoint's roll does not say which of its inboxes has an item, so no two may have one name for a file.
+        let fresh = || match secret(reporter, item, &manifest) {
+            secret if service == alibi_protocol::mail::SERVICE => (secret, None),
+            secret => (Hash::of("alibi upload to a service 1", &(secret, &service)), None),
+        };
         let (secret, bureau) = untagged.resumed.take().unwrap_or_else(fresh);
         if let Some(bureau) = record.kept().bureaus.get(&choice).or(bureau.as_ref()) {
             profile.bureaus = Bureaus::one(bureau);
