@@ -1,7 +1,7 @@
 //! Answering an item's sender, and keeping the answer where she asks for it.
 //!
 //! That is where it was confirmed, and at her item's bureau.
-//! Once that has left the network, nothing says which others she can reach, so it is at all.
+//! Once one has left the network, or has no inbox, nothing says which others she can reach, so it is at all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -15,6 +15,7 @@ use alibi_parcel::{Cover, Draft, Heading, ReplyHeading, Sources, pack};
 use alibi_protocol::mail::{Failure, ItemId, Kind, Label};
 use alibi_records::receipts::Day;
 use anyhow::{Context, anyhow, ensure};
+use futures_util::future::join_all;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
 
@@ -79,7 +80,11 @@ impl Desk {
             kept.parcel().map(|parcel| (kept, parcel))
         };
         let ((kept, parcel), mut stored_at, mut failure) = (spawn_blocking(seal).await??, None, None);
-        for bureau in at_or_else_all(bureau.unwrap_or(&item.bureau), &bureaus) {
+        let due_at = match bureaus.iter().find(|it| Some(&*it.name) == bureau) {
+            Some(named) => std::slice::from_ref(named),
+            None => at_or_else_all(&item.bureau, &bureaus).await,
+        };
+        for bureau in due_at {
             match bureau.put(&item.story, kept.label(), Some(&parcel)).await {
                 Ok(()) => _ = stored_at.get_or_insert(bureau.name.clone()),
                 Err(why) if why.downcast_ref() == Some(&Unreached::Inbox(Failure::NoInbox)) => {}
@@ -131,6 +136,10 @@ impl Desk {
         for (_, item) in replies.extract_if(.., |(_, item)| !known.reporters.contains_key(&item.sender_key)) {
             report.stranded.insert(item.id, "its sender's key has been revoked");
         }
+        if !join_all(connection.bureaus.iter().map(|it| it.has_no_inbox())).await.contains(&false) {
+            let stored = replies.iter().filter(|(kept, _)| kept.was_stored());
+            report.stranded.extend(stored.map(|(_, item)| (item.id, "no bureau has an inbox")));
+        }
         for bureau in connection.bureaus.iter().filter(|bureau| !silent.contains(&bureau.name)) {
             let ids = Vec::from_iter(replies.iter().map(|(kept, _)| kept.label().id));
             let may_lack = || format!("{} may lack replies of yours", bureau.name);
@@ -142,8 +151,10 @@ impl Desk {
                 }
             };
             for (kept, item) in &replies {
-                let is_due = at_or_else_all(&item.bureau, &connection.bureaus).iter().any(|it| it.name == bureau.name)
-                    || kept.confirmed_at().as_ref() == Some(&bureau.name);
+                let mut is_due = false;
+                for name in kept.confirmed_at().iter().chain([&item.bureau]) {
+                    is_due |= at_or_else_all(name, &connection.bureaus).await.iter().any(|it| it.name == bureau.name);
+                }
                 let renewed = if held.contains(&kept.label()) {
                     kept.note_stored()
                 } else if !is_due || !kept.was_stored() {
@@ -195,6 +206,9 @@ fn is_removal(why: &anyhow::Error) -> bool {
     why.downcast_ref() == Some(&Failure::Removed)
 }
 
-fn at_or_else_all<'a>(name: &str, bureaus: &'a [Arc<Bureau>]) -> &'a [Arc<Bureau>] {
-    bureaus.iter().find(|bureau| bureau.name == name).map_or(bureaus, std::slice::from_ref)
+async fn at_or_else_all<'a>(name: &str, bureaus: &'a [Arc<Bureau>]) -> &'a [Arc<Bureau>] {
+    match bureaus.iter().find(|bureau| bureau.name == name) {
+        Some(bureau) if !bureau.has_no_inbox().await => std::slice::from_ref(bureau),
+        _ => bureaus,
+    }
 }

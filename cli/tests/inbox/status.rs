@@ -311,3 +311,33 @@ fn through_the_proxy_a_message_goes_on_the_roll_and_nobody_can_call_it() {
         assert!(answer.is_err(), "{answer:?}");
     }
 }
+
+#[test]
+fn one_inbox_hides_no_loss_from_another_that_was_sent_the_same_file() {
+    let [address, legal] = [PORT, PORT + 1].map(|port| format!("{}:{port}", own_ip()));
+    let services =
+        format!("services.inbox.address = {address:?}\nservices.legal = {{ address = {legal:?}, protocol = 'inbox' }}");
+    let mut bureau = Bureau { network: Network::with_services(&services), address };
+    bureau.start_inbox(&[]);
+    bureau.network.spawn("legal", &["inbox", "--folder", "legal", "--listen", &legal]);
+    bureau.network.join("ana");
+    let misplaced = bureau.store("send-file", "layout.toml");
+    bureau.network.run(&["inbox", "remove", "--folder", "inbox", &misplaced]).ok();
+    let sent = bureau.network.run(&["send-file", "layout.toml", "--home", "ana", "--service", "legal"]);
+    assert!(sent.out.contains("Stored as"), "{sent:?}");
+    lose(&bureau.network, "legal");
+    bureau.await_problem("items_lost");
+}
+
+#[test]
+fn a_backup_that_lacks_a_damaged_item_says_what_to_remove() {
+    let mut bureau = Bureau::new();
+    bureau.start_inbox(&[]);
+    bureau.network.join("ana");
+    let rotten = bureau.store("send", "news");
+    fs::write(bureau.network.path("inbox").join(&rotten), "mews").unwrap();
+    let back_up = || bureau.network.run(&["inbox", "backup", "--folder", "inbox", "--to", "backup"]);
+    back_up().fails(1, &format!("`alibi inbox remove`: {rotten}"));
+    bureau.network.run(&["inbox", "remove", "--folder", "inbox", &rotten]).ok();
+    back_up().ok();
+}
