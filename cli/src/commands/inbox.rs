@@ -108,8 +108,8 @@ impl Task {
                 writeln!(stdout(), "The backup holds {held}, of which {new} new.")?;
                 anyhow::ensure!(
                     done.changed.is_empty(),
-                    "it lacks {}, whose every copy is changed or damaged. Restore another backup, or else save what you can \
-                     of those copies, and give them up with `alibi inbox remove`: {}",
+                    "it lacks {}, whose every copy is changed or damaged. Restore another backup, or else accept the \
+                     loss with `alibi inbox lost --accept`: {}",
                     counted(done.changed.len(), "item"),
                     Vec::from_iter(done.changed.iter().map(ToString::to_string)).join(" ")
                 );

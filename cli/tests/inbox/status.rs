@@ -330,14 +330,34 @@ fn one_inbox_hides_no_loss_from_another_that_was_sent_the_same_file() {
 }
 
 #[test]
-fn a_backup_that_lacks_a_damaged_item_says_what_to_remove() {
+fn a_backup_that_lacks_a_damaged_item_fails_until_that_loss_is_accepted() {
     let mut bureau = Bureau::new();
     bureau.start_inbox(&[]);
     bureau.network.join("ana");
     let rotten = bureau.store("send", "news");
     fs::write(bureau.network.path("inbox").join(&rotten), "mews").unwrap();
     let back_up = || bureau.network.run(&["inbox", "backup", "--folder", "inbox", "--to", "backup"]);
-    back_up().fails(1, &format!("`alibi inbox remove`: {rotten}"));
-    bureau.network.run(&["inbox", "remove", "--folder", "inbox", &rotten]).ok();
+    back_up().fails(1, &format!("--accept`: {rotten}"));
+    eventually("the damage is found", || bureau.lost(&["--accept"]).out.find(&rotten).ok_or(()));
     back_up().ok();
+}
+
+#[test]
+fn the_loss_of_an_item_that_is_on_no_roll_is_reported_until_it_is_accepted() {
+    let (mut bureau, old) = (Bureau::new(), "messages/2026-01-08T214253.921Z-bee54906a06521db.txt");
+    let folder = bureau.network.path("inbox");
+    fs::create_dir_all(folder.join("messages")).unwrap();
+    fs::write(folder.join(old), "from 0.6.0").unwrap();
+    bureau.start_inbox(&[]);
+    eventually("it is adopted", || folder.join("kept").join(old).metadata());
+    bureau.network.await_status("");
+    bureau.network.run(&["inbox", "backup", "--folder", "inbox", "--to", "backup"]).ok();
+    // The first acceptance must not hide the second loss.
+    for _ in 0..2 {
+        fs::remove_file(folder.join(old)).unwrap();
+        bureau.await_problem("items_lost");
+        assert_eq!(bureau.lost(&["--accept"]).ok(), format!("{old}\n"));
+        bureau.network.await_status("");
+        bureau.network.run(&["inbox", "restore", "--folder", "inbox", "--from", "backup"]).ok();
+    }
 }

@@ -229,6 +229,12 @@ impl Stored {
         if accept && lost.may_be_more {
             self.adopt_all().await.context("cannot put the items that are left on the endpoint's roll")?;
         }
+        for address in self.inboxes.values().filter(|_| accept && !lost.names.is_empty()) {
+            let give_up = async { anyhow::Ok(roll::give_up(connect_inbox(address).await?, &lost.names).await?) };
+            timeout(CALL_TIMEOUT, give_up)
+                .await?
+                .context("the inbox cannot note that in its stores; mend them, or use `alibi inbox remove`")?;
+        }
         if accept && (lost.may_be_more || !lost.names.is_empty()) {
             let gone = BTreeSet::from_iter(lost.names.iter().map(Name::mark));
             let left = Vec::from_iter(self.roll.read()?.iter().map(Name::mark).filter(|mark| !gone.contains(mark)));
@@ -255,8 +261,9 @@ impl Stored {
             unwhole.extend(stores.map(|(number, condition)| (format!("store {number} of {service:?}"), *condition)));
         }
         let is_cut = answers.iter().any(|answer| answer.missing.len() >= roll::MOST_LOST);
-        let missing = answers.into_iter().map(|answer| answer.missing).reduce(|one, other| &one & &other);
-        let missing = missing.unwrap_or_default();
+        // The roll does not say which inbox has an item. One that it lacks is named only by an inbox that had it.
+        let is_lost = |name: &&Name| !names.contains(name) || answers.iter().all(|it| it.missing.contains(name));
+        let missing = BTreeSet::from_iter(answers.iter().flat_map(|answer| &answer.missing).filter(is_lost).cloned());
         let (unfound, rest) = (missing.iter().map(Name::mark).collect(), held.rest_in(&marks));
         self.off_site.tidy(&held, rest.as_deref(), &unfound).await?;
         // But for a gap, the directory lacks only old marks, and stores that have the newest items have not gone back.

@@ -5,6 +5,7 @@
 //! the stores before that. A store accounts for an item by a sound copy, or by a note that it was removed on purpose.
 //! If another store has an item that one lacks, the first is
 //! refilled. If none accounts for it, the item is lost, and stays so until it is back or the loss is accepted.
+//! So is one that no roll names, if a store still has its record.
 //!
 //! A roll that is itself lost or old only names fewer items. It never raises a false alarm but by forgetting an acceptance.
 //! So the endpoint also calls the marks of its newest items, which the directory keeps for it.
@@ -13,13 +14,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 
 use alibi_base::{codec, files};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio::task::spawn_blocking;
 
 use crate::disk::{make_folder, sync, try_writing_in};
 use crate::item::{ADOPTED, Name};
@@ -30,6 +32,8 @@ use crate::stores::Stores;
 pub const MARK: &[u8] = b"\0\xffalibi-roll\0\x01";
 /// A line of a call that asks for [`Adopt::All`].
 const ALL: &str = "all\n";
+/// A line of a call that accepts the loss of the items that it names.
+const GIVE_UP: &str = "give up\n";
 const STORED: &str = "stored";
 const ACCEPTED: &str = "accepted-as-lost";
 const MAX_LINE_BYTES: u64 = 128;
@@ -48,7 +52,7 @@ pub struct Roll {
 pub struct Attendance {
     /// The inbox's own folder first, then the listed folders, then the buckets.
     pub stores: Vec<Condition>,
-    /// Those called for which no store that could be read accounts.
+    /// The items for which no store that could be read accounts, of those called, and of those recorded and not given up.
     pub missing: BTreeSet<Name>,
     /// Items that were not called, and belong on the roll.
     pub adoptions: Vec<Name>,
@@ -128,8 +132,16 @@ impl Roll {
 }
 
 /// Asks an inbox about these items, which must have been stored before the connection was made.
-pub async fn call(mut inbox: TcpStream, names: &BTreeSet<Name>, adopt: Adopt) -> io::Result<Attendance> {
-    let first = if adopt == Adopt::All { ALL } else { "" };
+pub async fn call(inbox: TcpStream, names: &BTreeSet<Name>, adopt: Adopt) -> io::Result<Attendance> {
+    ask(inbox, if adopt == Adopt::All { ALL } else { "" }, names).await
+}
+
+/// From now on the inbox reports these losses only to a roll that names them.
+pub async fn give_up(inbox: TcpStream, names: &BTreeSet<Name>) -> io::Result<()> {
+    ask(inbox, GIVE_UP, names).await.map(drop)
+}
+
+async fn ask(mut inbox: TcpStream, first: &str, names: &BTreeSet<Name>) -> io::Result<Attendance> {
     let lines = String::from_iter(names.iter().map(|name| format!("{name}\n")));
     inbox.write_all(&[MARK, first.as_bytes(), lines.as_bytes(), b"\n"].concat()).await?;
     let mut answer = Vec::new();
@@ -138,8 +150,14 @@ pub async fn call(mut inbox: TcpStream, names: &BTreeSet<Name>, adopt: Adopt) ->
 }
 
 /// Answers the call that follows the mark, from a look at the stores that begins now.
-pub(crate) async fn answer(stores: Stores, call: impl AsyncRead + Unpin) -> io::Result<Vec<u8>> {
-    let (survey, stores) = tokio::task::spawn_blocking(move || stores.examine()).await?;
+pub(crate) async fn answer(inbox: Stores, call: impl AsyncRead + Unpin) -> io::Result<Vec<u8>> {
+    let examine = move || {
+        let (survey, stores) = inbox.examine();
+        let losses = BTreeMap::from_iter(inbox.losses(&survey).into_iter().map(|name| (name.mark(), name)));
+        (inbox, Arc::new(survey), stores, losses)
+    };
+    let (inbox, survey, stores, mut losses) = spawn_blocking(examine).await?;
+    let (mut gives_up, mut given_up) = (false, BTreeSet::new());
     let (mut call, mut missing) = (BufReader::new(call), BTreeSet::new());
     let marks = LazyLock::new(|| BTreeMap::from_iter(survey.items().map(|name| (name.mark(), name))));
     let mut uncalled = BTreeSet::from_iter(survey.items().filter(|name| name.is(ADOPTED)));
@@ -147,6 +165,9 @@ pub(crate) async fn answer(stores: Stores, call: impl AsyncRead + Unpin) -> io::
         let mut line = String::new();
         (&mut call).take(MAX_LINE_BYTES).read_line(&mut line).await?;
         if line == "\n" {
+            let survey = survey.clone();
+            spawn_blocking(move || inbox.give_up(&survey, given_up)).await??;
+            missing.extend(losses.into_values().take(MOST_LOST - missing.len()));
             let adoptions = uncalled.into_iter().take(MOST_LOST).cloned().collect();
             return Ok([MARK, &codec::encode(&Attendance { stores, missing, adoptions })].concat());
         }
@@ -154,7 +175,14 @@ pub(crate) async fn answer(stores: Stores, call: impl AsyncRead + Unpin) -> io::
             uncalled = survey.items().collect();
             continue;
         }
+        if line == GIVE_UP {
+            gives_up = true;
+            continue;
+        }
         let name = line.strip_suffix('\n').and_then(Name::at).ok_or(ErrorKind::InvalidData)?;
+        if !losses.is_empty() {
+            given_up.extend(losses.remove(&name.mark()).filter(|_| gives_up));
+        }
         let by_name = || survey.accounts_for(&name).then_some(&name);
         if let Some(item) = name.bare_mark().map_or_else(by_name, |mark| marks.get(&mark).copied()) {
             uncalled.remove(item);

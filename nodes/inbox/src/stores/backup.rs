@@ -22,6 +22,7 @@ pub struct Outcome {
     /// The items that the backup holds.
     pub held: u64,
     /// The items that the stores have recorded, but only changed or damaged copies of, and which the backup lacks.
+    /// Those whose loss was accepted are left out.
     pub changed: Vec<Name>,
 }
 
@@ -104,7 +105,8 @@ impl Stores {
                 self.0[unread].label
             );
         }
-        let is_changed = |name: &&Name| !after.accounts_for(name) && after.count(name, Holding::Spoilt) > 0;
+        let losses = self.losses(&after);
+        let is_changed = |name: &&Name| losses.contains(name) && after.count(name, Holding::Spoilt) > 0;
         let (held, changed) = (saved.copies().count() as u64, missed.into_iter().filter(is_changed).cloned().collect());
         Ok(Outcome { copied: copied + second.copied, held, changed })
     }

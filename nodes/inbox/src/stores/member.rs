@@ -22,6 +22,10 @@ pub const KEPT: &str = "kept";
 pub const TAKEN: &str = "taken";
 /// The same for each that was removed once, and may be back.
 pub const SPENT: &str = "spent";
+/// Lists the copies in which a flaw was found, so that a process which starts later reads them first.
+const FLAWED: &str = "flawed";
+/// Starts the record of an item whose loss was accepted. If the item comes back, its record is written anew.
+const GIVEN_UP: &[u8] = b"# Its loss was accepted.\n";
 /// A store's mark.
 pub const FORMAT_FILE: &str = "format";
 const FORMAT: u32 = 2;
@@ -41,6 +45,8 @@ pub struct Member {
     pub calls: Arc<Semaphore>,
     /// Found by reading. A listing shows only names.
     flaws: Mutex<HashMap<Name, Flaw>>,
+    /// What this process last read or wrote in [`FLAWED`].
+    noted_flaws: Mutex<Option<BTreeSet<Name>>>,
     /// The copies that a bucket may not have synced yet, the oldest first.
     young: Mutex<VecDeque<(Instant, Name)>>,
     /// Just received, and on their way here.
@@ -62,6 +68,7 @@ impl Member {
             label,
             calls,
             flaws: Mutex::default(),
+            noted_flaws: Mutex::default(),
             young: Mutex::default(),
             arriving: Mutex::default(),
         })
@@ -108,6 +115,9 @@ impl Member {
         let (mut arriving, had_mark) = (BTreeSet::from_iter(self.arriving()), self.probe()?);
         let (recorded, mut present) = (self.names(&format!("{KEPT}/"))?, self.names("")?);
         let (removed, mut spoilt) = (self.names(&format!("{TAKEN}/"))?, BTreeSet::new());
+        if !recorded.is_empty() {
+            self.recall_flaws();
+        }
         let mut flaws = self.flaws.lock().clone();
         flaws.retain(|name, _| recorded.contains(name) && present.contains(name));
         for (name, flaw) in flaws {
@@ -129,6 +139,43 @@ impl Member {
             stock.standing = Standing::Inherited;
         }
         Ok(stock)
+    }
+
+    /// A recalled flaw has no version, so the copy is read before it counts either way.
+    fn recall_flaws(&self) {
+        let mut list = Vec::new();
+        if self.noted_flaws.lock().is_some()
+            || unless_gone(self.medium.open(FLAWED).and_then(|mut it| it.read_to_end(&mut list))).is_err()
+        {
+            return;
+        }
+        self.noted_flaws.lock().get_or_insert_with(|| {
+            let names = BTreeSet::from_iter(String::from_utf8_lossy(&list).lines().filter_map(Name::at));
+            for name in &names {
+                let unread = Flaw { is_gone: false, read: vec![(format!("{KEPT}/{name}"), None)] };
+                self.flaws.lock().entry(name.clone()).or_insert(unread);
+            }
+            names
+        });
+    }
+
+    pub fn note_flaws(&self) -> io::Result<()> {
+        let names = BTreeSet::from_iter(self.flaws.lock().keys().cloned());
+        if self.noted_flaws.lock().as_ref().is_some_and(|noted| *noted != names) {
+            self.medium.write(FLAWED, String::from_iter(names.iter().map(|name| format!("{name}\n"))).as_bytes())?;
+            *self.noted_flaws.lock() = Some(names);
+        }
+        Ok(())
+    }
+
+    pub fn has_given_up(&self, name: &Name) -> bool {
+        self.read_small(&format!("{KEPT}/{name}")).is_ok_and(|record| record.starts_with(GIVEN_UP))
+    }
+
+    /// A record that cannot be read is left as it is, since the item may be sound.
+    pub fn give_up(&self, name: &Name) -> io::Result<()> {
+        let path = format!("{KEPT}/{name}");
+        self.medium.write(&path, &[GIVEN_UP, &self.read_small(&path)?].concat())
     }
 
     fn arriving(&self) -> Vec<Name> {

@@ -9,6 +9,7 @@ pub mod backup;
 mod bucket;
 mod calls;
 mod folder;
+mod losses;
 mod medium;
 mod member;
 mod parcels;

@@ -114,6 +114,9 @@ impl Stores {
         for (member, trial) in self.0.iter().zip(&trials) {
             trial.as_ref().inspect_err(|error| tracing::warn!(store = member.label, %error, "cannot write")).ok();
         }
+        // What is about to be reported must still be after a restart.
+        let used = self.all().filter(|&index| survey.0[index].as_ref().is_ok_and(|it| !it.recorded.is_empty()));
+        self.start(used, Wait::TRIFLE, |_, member| member.note_flaws()).for_each(drop);
         let conditions = self.all().map(condition).collect();
         (survey, conditions)
     }

@@ -350,3 +350,17 @@ fn a_backup_leaves_an_item_that_is_just_arriving_to_the_inbox() {
     site.command().back_up().unwrap();
     assert_eq!(site.disks[0].list(ADOPTED).unwrap(), [""; 0]);
 }
+
+#[test]
+fn damage_that_was_reported_is_known_after_a_restart_until_it_is_mended() {
+    let mut site = Site::new(1);
+    let item = site.message(1).unwrap();
+    site.disks[0].write(&item.path, b"rotten").unwrap();
+    site.tend();
+    assert!(!site.inbox.examine().0.accounts_for(&item.name));
+    site.restart();
+    assert!(site.misses(&item));
+    site.disks[0].write(&item.path, &item.bytes).unwrap();
+    site.restart();
+    assert!(!site.misses(&item));
+}
