@@ -223,8 +223,8 @@ async fn a_bookmark_that_forks_within_a_dropped_tile_is_heard() {
     room.alibi("audit --home editor --story story", 0);
 
     let mut forked = alibi_base::codec::encode(&sound);
-    // That byte is within the root.
-    forked[10] ^= 1;
+    // That byte is within the root, which follows the signature.
+    forked[alibi_base::codec::encode(&Some(alibi_base::Signature([0; 64]))).len() + 10] ^= 1;
     show(&room, alibi_base::codec::decode(&forked).unwrap()).await;
     assert_says(&room.alibi("audit --home editor --story story", 1), "may have lost receipts");
 }
