@@ -8,7 +8,7 @@ use alibi_base::{BadInput, Identity, Private};
 use alibi_proof::{Point, Policy, Timing};
 use alibi_protocol::advice::Purpose;
 use alibi_protocol::{Bureau, Contacts};
-use alibi_records::receipts::ItemTag;
+use alibi_records::receipts::{ItemTag, SessionId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone)]
@@ -35,6 +35,8 @@ pub struct Profile {
     /// The file that the session carries, by which the log can later find it among the attempts at that. Such a
     /// session must carry no content but its [`Upload`](crate::transfer::upload::Upload), since audits rely on that one's keys.
     pub item: Option<ItemTag>,
+    /// The last attempt at that. [`Client::start`](crate::Client::start) reads it from her home.
+    pub last_attempt: Option<SessionId>,
     /// The address to send from, if one socket serves many. With `None`, the driver watches the machine's network.
     pub local_ip: Option<Private<IpAddr>>,
 }

@@ -13,6 +13,8 @@ use alibi_records::receipts::tree::TreeHead;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::Value;
 
+use crate::common::gate::Gate;
+use crate::common::{LOG_PORTS, WITNESS};
 use crate::{Newsroom, noise};
 
 #[test]
@@ -112,6 +114,41 @@ fn a_later_attempt_reopens_a_certificate() {
     assert!(again > attempts(&fetched));
     let verified = room.run(&format!("verify edna-items/{item}/certificate.json --network edna/network.toml"));
     assert!(verified.out.contains(&format!("Attempts   {again} by")), "{verified:?}");
+}
+
+#[test]
+fn an_item_is_not_proved_if_the_log_and_the_witnesses_have_forgotten_the_attempt_that_began_it() {
+    let mut room = Newsroom::start();
+    let listed = room.move_inbox();
+    let gate = Gate::start(&listed, room.inbox.clone());
+    room.run("admin backup backup").ok();
+    fs::write(room.path("film"), noise(1, 300_000)).unwrap();
+    let item = room.seal("film");
+    room.network.spawn("outbox", &["outbox", "--home", "ana"]);
+    gate.pass(3);
+    room.network.kill("outbox");
+    // Her next command would bring the log any receipt that was still unsaved.
+    for file in crate::files_under(&room.path("ana/data")) {
+        file.extension().filter(|it| *it == "commits").into_iter().for_each(|_| fs::remove_file(&file).unwrap());
+    }
+    LOG_PORTS.iter().for_each(|port| room.network.kill(&format!("log-{port}")));
+    room.network.kill(WITNESS);
+    let witness = Home::new(room.network.home_of(WITNESS));
+    fs::remove_dir_all(witness.data()).and_then(|()| alibi_witness::create(&witness)).unwrap();
+    room.network.start_node(WITNESS);
+    let told = room.run_until("admin restore backup --group log-0", |ran| ran.code == Some(0)).out;
+    room.network.start_listed(&told);
+
+    gate.open();
+    room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"].is_object());
+    let fetched = room.until("desk fetch --home edna --out edna-items", |told| {
+        room.run("doctor --home ana");
+        let attempts = &told["items"][0]["facts"]["attempts"];
+        attempts["missing"] == 0 && attempts["unclosed"] == attempts["lost"]
+    });
+    let facts = &fetched["items"][0]["facts"];
+    assert!(facts["content"] == "not_known" && facts["attempts"]["lost"] == 1, "{fetched}");
+    room.run(&format!("verify edna-items/{item}/certificate.json --network edna/network.toml")).fails(1, "NOT KNOWN");
 }
 
 #[test]

@@ -147,7 +147,7 @@ impl Client {
 
     fn start_with(
         reporter: &Reporter,
-        profile: Profile,
+        mut profile: Profile,
         set_up: impl FnOnce(&mut Driver, ClientId),
     ) -> anyhow::Result<Self> {
         let town = Follower::new(reporter.clone())?;
@@ -158,6 +158,9 @@ impl Client {
         );
         let (home, write) = (reporter.home.path(), rustix::fs::Access::WRITE_OK);
         rustix::fs::access(home, write).with_context(|| home.display().to_string()).context(Refusal::Storage)?;
+        if let Some(item) = profile.item {
+            profile.last_attempt = crate::transfer::record::last_attempt(&reporter.home, item)?;
+        }
         let socket = Socket::bind_everywhere(0)?;
         let mut driver = Driver::open(reporter.network.clone(), &reporter.home.data(), socket)?;
         driver.drop_contacts_if(profile.identity.public(), |list| reporter.has_replaced(list));

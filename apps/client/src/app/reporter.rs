@@ -253,6 +253,7 @@ impl Reporter {
             stop_after,
             story,
             item: None,
+            last_attempt: None,
             purpose: Default::default(),
             local_ip: None,
         })

@@ -103,9 +103,18 @@ fn only_an_unproved_piece_whose_key_never_left_is_accepted_for_its_content_and_i
 fn audit_item(own: Policy, asked: Option<Policy>, measured: Result<Times, Reason>, count: Option<u64>) -> Report {
     let mut context = context(STAGES);
     (context.session.item, context.policy) = (Some(ItemTag([1; 16])), own);
+    audit_attempt(&context, asked, measured, count)
+}
+
+fn audit_attempt(
+    context: &Context,
+    asked: Option<Policy>,
+    measured: Result<Times, Reason>,
+    count: Option<u64>,
+) -> Report {
     let mut question = Question { policy: asked, ..Question::default() };
     question.tolerance.accepts_proved_content = true;
-    let (circuit, mut tally) = (Circuits::default().add(&context).unwrap(), Tally::new(question));
+    let (circuit, mut tally) = (Circuits::default().add(context).unwrap(), Tally::new(question));
     let claim = Claim { seq: 0, snapshot: SnapshotId { number: 1, hash: None }, lease_age_ms: 0, measured };
     tally.receipt(&circuit, Day(1), &claim, measured.map_or_else(Verdict::Unproved, |_| Verdict::FORGED), None);
     if measured.is_err() && count == Some(2) {
@@ -144,4 +153,16 @@ fn a_fault_that_another_tally_found_keeps_its_whole_count() {
     (0..25).for_each(|_| eve.fault(Fault::Pruned, String::new));
     tally.adopt(Fault::Pruned, eve.report().faults[&Fault::Pruned].clone());
     assert_eq!(tally.report().faults[&Fault::Pruned].count, 25);
+}
+
+#[test]
+fn an_item_whose_earlier_attempt_is_not_in_the_audit_never_has_its_content_proved() {
+    let proved = |previous| {
+        let mut context = context(STAGES);
+        (context.session.item, context.policy) = (Some(ItemTag([1; 16])), never("CN"));
+        context.session = context.session.following(previous);
+        let quick = Ok(Timings::summed(&[3_000, 30_000, 6_000]).into());
+        audit_attempt(&context, None, quick, Some(1)).items_with_content_proved
+    };
+    assert_eq!([None, Some(SessionId([7; 16]))].map(proved), [1, 0]);
 }

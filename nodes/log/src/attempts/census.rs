@@ -56,6 +56,7 @@ impl Census {
         // Witnesses that lack the very attempt which asks are not the ones that the log writes to.
         let is_named = question.own.map_or(!named.is_empty(), |own| named.contains(&own));
         let mut trace = Trace::expecting(others, founded, is_named && is_handed_over && is_lasting(&set));
+        trace.own = question.own;
         running.into_iter().for_each(|(session, trips)| trace.expect_count(session, trips));
         if trace.is_whole() {
             return Some(trace);

@@ -9,6 +9,7 @@
 //!
 //! The witnesses name every attempt only if they were several from the start, or once each shard has made its [`handover`].
 //! Otherwise every shard must answer, and name those that it has. Her home names those that it has in any case.
+//! Each attempt also [names the one before it](alibi_records::receipts::Lineage), which shows one that all the others have forgotten.
 
 mod census;
 mod evidence;

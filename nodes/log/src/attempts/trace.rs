@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use alibi_proof::Verdict;
-use alibi_records::receipts::{Attempts, Body, Day, MOST_ATTEMPTS, SessionId, UNKNOWN_COUNT};
+use alibi_records::receipts::{Attempts, Body, Day, IdStart, Lineage, MOST_ATTEMPTS, SessionId, UNKNOWN_COUNT};
 use alibi_records::roster::{Role, Roster};
 use alibi_records::word::{KeyStart, Word};
 use rangemap::RangeInclusiveSet;
@@ -25,6 +25,8 @@ pub struct Trace {
     founded: Option<Day>,
     /// No shard can have a session that was not expected.
     names_all: bool,
+    /// The session that is asking, and is left out.
+    pub(super) own: Option<SessionId>,
     pub(super) evidence: Evidence,
 }
 
@@ -32,6 +34,7 @@ pub struct Trace {
 struct Claimed {
     /// No shard has told of it yet.
     is_lost: bool,
+    lineage: Option<Lineage>,
     count: Option<u64>,
     saved: RangeInclusiveSet<u64>,
     unproved: RangeInclusiveSet<u64>,
@@ -69,6 +72,7 @@ impl Trace {
         let followed = view.follow(segment, sessions, |session, context, stored| {
             self.is_exposed |= stored.verdicts.iter().any(|verdict| context.may_expose_content(*verdict));
             self.evidence.take(context, stored);
+            self.sessions.entry(session).or_default().lineage = context.session.lineage();
             self.take(session, &stored.body, &stored.verdicts);
         });
         match followed {
@@ -100,9 +104,10 @@ impl Trace {
         self.evidence.add(shards.evidence);
         self.is_exposed |= shards.is_exposed;
         self.is_partial |= shards.is_partial;
-        for (session, Claimed { count, saved, unproved, .. }) in shards.sessions {
+        for (session, Claimed { lineage, count, saved, unproved, .. }) in shards.sessions {
             let claimed = self.sessions.entry(session).or_default();
             (claimed.is_lost, claimed.count) = (false, claimed.count.max(count));
+            claimed.lineage = claimed.lineage.or(lineage);
             claimed.saved.extend(saved);
             claimed.unproved.extend(unproved);
         }
@@ -110,7 +115,18 @@ impl Trace {
 
     /// Whether no other shard can have a round trip to add.
     pub fn is_whole(&self) -> bool {
-        self.names_all && self.sessions.values().all(|claimed| claimed.missing() == Some(0))
+        self.names_all && self.sessions.values().all(|claimed| claimed.missing() == Some(0)) && self.forgotten() == 0
+    }
+
+    /// How many attempts nothing names but a later attempt.
+    fn forgotten(&self) -> u64 {
+        let named = BTreeSet::from_iter(self.sessions.values().filter_map(|claimed| claimed.lineage?.previous()));
+        named.difference(&self.sessions.keys().chain(&self.own).map(IdStart::of).collect()).count() as u64
+    }
+
+    /// Whether an attempt may have come before these that neither they nor the witnesses would name.
+    pub fn may_lack_its_start(&self) -> bool {
+        self.founded.is_some() && self.sessions.values().any(|claimed| !claimed.is_lost && claimed.lineage.is_none())
     }
 
     /// Whether a silent shard seems to have claims of a session that is still running.
@@ -135,6 +151,7 @@ impl Trace {
         let Self { is_exposed, is_partial, founded, .. } = *self;
         let is_unanswered = self.is_unanswered && !self.is_whole();
         let mut total = Attempts { is_exposed, is_partial, is_unanswered, founded, ..Attempts::default() };
+        [total.sessions, total.unclosed, total.lost] = [self.forgotten(); 3];
         for claimed in self.sessions.values() {
             total.sessions += 1;
             total.unclosed += u64::from(claimed.missing().is_none());
@@ -207,6 +224,25 @@ mod tests {
         assert_eq!(outcome(&[SESSION], None, Trace::default()), (true, 1));
         assert_eq!(outcome(&[], Some(Day(1)), Trace::default()), (true, 0));
         assert!(!Trace::expecting([], None, false).is_whole());
+    }
+
+    #[test]
+    fn an_attempt_that_only_a_later_one_names_is_lost_until_a_shard_has_it() {
+        let (first, mut resumed) = (SessionId([2; 16]), trace([(0, true)], Some(1)));
+        let with = |founded, shard: &Trace| {
+            let mut all = Trace::expecting([SESSION], founded, true);
+            all.add(Some(shard.clone()));
+            all
+        };
+        assert_eq!([None, Some(Day(1))].map(|founded| with(founded, &resumed).may_lack_its_start()), [false, true]);
+        resumed.sessions.get_mut(&SESSION).unwrap().lineage = Some(Lineage::After(IdStart::of(&first)));
+        assert!(!with(Some(Day(1)), &resumed).may_lack_its_start());
+        let (mut all, mut other) = (with(None, &resumed), Trace::default());
+        assert!(!all.is_whole() && all.total().lost == 1 && !all.total().content().is_proved());
+        assert!(Trace { own: Some(first), ..all.clone() }.is_whole());
+        other.take(first, &Body::Close { count: 0 }, &[]);
+        all.add(Some(other));
+        assert!(all.is_whole() && all.total().sessions == 2 && all.total().content().is_proved());
     }
 
     #[test]

@@ -50,6 +50,7 @@ impl Census {
             return Ok(Err(Refusal::NotYours));
         };
         let trace = self.take(FindAttempts { client, item, own: None }, &known).await.ok_or(Unavailable::NoQuorum)?;
+        let may_lack_its_start = trace.may_lack_its_start();
         let (mut attempts, Evidence { mut terms, days, circuits, left_out, rests_on }) =
             (trace.total(), trace.evidence);
         if !terms.iter().all(|(story, _)| scope.matcher().takes_story(story.as_deref())) {
@@ -70,12 +71,12 @@ impl Census {
             story,
             first_day,
             last_day,
-            content_proved: attempts.content().is_proved(),
+            content_proved: attempts.content().is_proved() && !may_lack_its_start,
             policy,
             attempts,
             circuits,
             left_out,
-            rests_on: Some(rests_on),
+            rests_on: (!may_lack_its_start).then_some(rests_on),
         };
         (word.content_proved, word.rests_on) = (word.content().is_proved(), word.anchors().cloned());
         spawn_blocking(move || Ok(Some(word.sign(&log.signing_key)))).await.or(Err(Unavailable::CatchingUp))

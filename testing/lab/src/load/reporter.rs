@@ -47,6 +47,7 @@ impl Reporter {
             stop_after: None,
             story: None,
             item: None,
+            last_attempt: None,
             purpose: Default::default(),
             start_anywhere: false,
             local_ip: Some(Private(self.address.into())),

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::fs::{DirBuilder, DirEntry, File};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use alibi_base::{Home, files};
@@ -19,6 +19,8 @@ const FORMAT: u32 = 1;
 pub struct Kept {
     format: u32,
     pub sessions: BTreeSet<SessionId>,
+    /// The one that was added last. Release 0.7.0 did not note it.
+    latest: Option<SessionId>,
     /// An inbox has had bytes of the item that no known attempt explains.
     pub lacks_an_attempt: bool,
     /// Its tag is known to be that of every spelling of its policy.
@@ -58,17 +60,31 @@ pub fn all(home: &Home) -> anyhow::Result<Vec<(ItemTag, Kept, SystemTime)>> {
     Ok(folder(home)?.read_dir()?.flatten().filter_map(read).collect())
 }
 
+/// The attempt that a new one follows.
+pub fn last_attempt(home: &Home, item: ItemTag) -> anyhow::Result<Option<SessionId>> {
+    let kept = read(&path(home, item)?)?;
+    Ok(kept.latest.or(kept.sessions.first().copied()))
+}
+
+fn path(home: &Home, item: ItemTag) -> anyhow::Result<PathBuf> {
+    Ok(folder(home)?.join(format!("item-{item}.toml")))
+}
+
+fn read(path: &Path) -> anyhow::Result<Kept> {
+    match path.exists().then(|| files::read_toml(path)).transpose()? {
+        Some(kept @ Kept { format: FORMAT, .. }) => Ok(kept),
+        Some(_) => Err(files::blame(path, format!("this version reads only format {FORMAT}")).into()),
+        None => Ok(Kept { format: FORMAT, ..Kept::default() }),
+    }
+}
+
 impl Record {
     pub fn open(home: &Home, item: ItemTag) -> anyhow::Result<Self> {
-        let path = folder(home)?.join(format!("item-{item}.toml"));
+        let path = path(home, item)?;
         let lock = path.with_extension("lock");
         let lock = File::create(&lock).with_context(|| lock.display().to_string())?;
         lock.try_lock().ok().context("another command is sending this file")?;
-        match path.exists().then(|| files::read_toml(&path)).transpose()? {
-            Some(kept @ Kept { format: FORMAT, .. }) => Ok(Self { path, kept, _lock: lock }),
-            Some(_) => Err(files::blame(&path, format!("this version reads only format {FORMAT}")).into()),
-            None => Ok(Self { path, kept: Kept { format: FORMAT, ..Kept::default() }, _lock: lock }),
-        }
+        Ok(Self { kept: read(&path)?, path, _lock: lock })
     }
 
     pub fn kept(&self) -> &Kept {
@@ -79,6 +95,7 @@ impl Record {
     pub fn change(&mut self, change: impl FnOnce(&mut Kept)) -> io::Result<()> {
         let before = self.kept.clone();
         change(&mut self.kept);
+        self.kept.latest = self.kept.sessions.difference(&before.sessions).next().copied().or(before.latest);
         if self.kept == before { Ok(()) } else { files::write_toml(&self.path, &self.kept) }
     }
 }

@@ -192,6 +192,7 @@ impl Sim {
             stop_after: None,
             story: None,
             item: None,
+            last_attempt: None,
             purpose: Default::default(),
             local_ip: Some(address(CLIENT).ip().into()),
         };
