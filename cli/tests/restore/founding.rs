@@ -83,3 +83,29 @@ fn no_set_is_founded_on_a_date_far_from_the_replicas() {
     DIRECTORY_PORTS.iter().chain(&LOG_PORTS).for_each(|&port| switch.step_date(port, -365));
     network.run(&["admin", "found-witnesses"]).fails(2, "set the wrong one");
 }
+
+#[test]
+fn a_restore_follows_those_that_the_witnesses_the_copy_and_the_folder_have_all_forgotten() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.run(&["admin", "backup", "backup"]).ok();
+    let stop_log = |network: &mut Network| LOG_PORTS.iter().for_each(|port| network.kill(&format!("log-{port}")));
+    let restore = |network: &mut Network| {
+        let told = network.run(&["admin", "restore", "backup", "--group", "log-0"]).ok();
+        let epoch = alibi_replica::examine(&network.home_of("log-7100").join("data")).unwrap().epoch;
+        network.start_listed(&told);
+        epoch
+    };
+    let earlier = [(); 2].map(|()| {
+        stop_log(&mut network);
+        restore(&mut network)
+    });
+    eventually("a send", || Some(network.send("ana", "harbour", "a")).filter(|it| it.code == Some(0)).ok_or(()));
+    stop_log(&mut network);
+    network.kill(WITNESS);
+    let told = network.run(&["admin", "found-witnesses"]).ok();
+    network.start_listed(&told);
+    fs::write(network.path("alibi-network/last-epoch"), "damaged").unwrap();
+    assert!(restore(&mut network) > earlier[1]);
+    network.await_status("receipts");
+}

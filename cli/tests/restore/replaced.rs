@@ -114,7 +114,7 @@ fn an_audit_reads_the_new_hosts_of_a_network_that_was_replaced_whole_and_runs_on
     let mut network = Network::replaced_whole();
     network.kill("endpoint-7400");
     network.run(&AUDIT).fails(1, LOST);
-    assert!(fs::read_to_string(network.path("eve/data/checkpoints.toml")).unwrap().contains("/log.1-"));
+    assert!(fs::read_to_string(network.path("eve/data/checkpoints.toml")).unwrap().contains("/log."));
 
     network.stop("directory-701");
     network.run(&AUDIT).fails(1, "cannot find the log");

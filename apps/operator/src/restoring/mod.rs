@@ -14,10 +14,10 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use alibi_base::{BadInput, Home, Peer, files};
+use alibi_base::{BadInput, Home, Peer, checksummed, files};
 use alibi_log::Restoring;
 use alibi_records::receipts::Day;
-use alibi_records::witness::{GroupName, Held};
+use alibi_records::witness::{Epoch, GroupName, Held};
 use alibi_replica::{Examined, Source, TENURE};
 use anyhow::{Context, ensure};
 
@@ -37,6 +37,9 @@ const TENURE_SLACK: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 /// Where no witness can say how far the directory had counted, it goes on from this far past the date, which may be slow.
 const UNHEARD: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+/// In her folder: the highest epoch that it has moved any group to.
+const LAST_EPOCH: &str = "last-epoch";
+const LAST_EPOCH_FORMAT: u32 = 1;
 
 /// What to restore.
 pub struct Restore {
@@ -123,7 +126,7 @@ impl Session {
         }
         let mut moves = Vec::new();
         for copy in &copies {
-            moves.push(self.move_on(&folder, copy).await?);
+            moves.push(self.move_on(&folder, copy, now).await?);
         }
         // An old host that stays must be stopped to get its new home. One that is left behind may run on, unseen.
         let leaves_a_host = |(copy, moved): (&Copy, &Held)| {
@@ -166,11 +169,19 @@ impl Session {
 
     /// Begins the group's next epoch, with the replicas that the folder has homes for. Its register then says how far
     /// the last had come.
-    async fn move_on(&self, folder: &Folder, copy: &Copy) -> anyhow::Result<Held> {
+    ///
+    /// The witnesses may have forgotten an epoch that is later than the copy's. Either the folder or the date then tells.
+    async fn move_on(&self, folder: &Folder, copy: &Copy, now: Duration) -> anyhow::Result<Held> {
         let (group, operator) = (folder.group(copy.group.shard)?, folder.home().identity()?);
-        let above = copy.examined().map(|examined| examined.epoch).unwrap_or_default();
+        let path = folder.home().path().join(LAST_EPOCH);
+        let last = fs::read(&path).ok().and_then(|bytes| checksummed::decode(LAST_EPOCH_FORMAT, &bytes).ok());
+        let above = copy.examined().map(|it| it.epoch).into_iter().chain(last).fold(Epoch::at(now), Epoch::max);
         let moved = self.witnesses()?.move_on(&operator, group.name(), group.members.clone(), above, MOVE_TIME).await;
-        moved.with_context(|| format!("the witnesses may have stopped {group} for this restore: run it again"))
+        let unsure = || format!("the witnesses may have stopped {group} for this restore: run it again");
+        let moved = moved.with_context(unsure)?;
+        let noted = files::write_durably(&path, &checksummed::encode(LAST_EPOCH_FORMAT, &moved.epoch));
+        noted.with_context(|| format!("cannot write {}", path.display())).with_context(unsure)?;
+        Ok(moved)
     }
 
     /// Gives the groups that are being restored new members, which takes no word from those groups.
