@@ -173,17 +173,23 @@ impl Session {
     }
 
     /// Bans a relay, or all the relays of an operator, by key. Revoking the key lifts the ban.
-    pub async fn ban(&self, key: &str) -> anyhow::Result<PublicKey> {
+    ///
+    /// A key that the directory does not know is taken for a slip, unless she says that it `is_unseen`.
+    pub async fn ban(&self, key: &str, is_unseen: bool) -> anyhow::Result<PublicKey> {
         let registered = self.relays().await?;
         let relays = registered.iter().map(|(key, ..)| *key);
         let operators = self.directory.operators().await?;
-        let known = relays.chain(operators).chain(key.parse().ok());
+        let roster = self.view().await?.roster;
+        let whole = key.parse().ok().filter(|key| is_unseen || roster.get(key).is_some());
+        let known = relays.chain(operators).chain(whole);
         let matching: Vec<PublicKey> =
             BTreeSet::from_iter(known.filter(|known| names_key(key, known))).into_iter().collect();
         let [key] = matching[..] else {
-            return Err(
-                BadInput(format!("{key} is not the key of one relay or operator; see `alibi admin relays`")).into()
-            );
+            return Err(BadInput(format!(
+                "{key} is not the key of one relay or operator; see `alibi admin relays`. To ban one that is not \
+                 there, give its whole key and --unseen"
+            ))
+            .into());
         };
         self.order_about(Some(&key.to_string()), |view| {
             let enrolled = view.roster.role(&key).is_some_and(|role| *role != Role::Banned);

@@ -53,7 +53,7 @@ impl Folder {
         Ok(Seen { former_nodes: orders.gone, ..orders.directory }.with(&self.table(&orders.book)?))
     }
 
-    fn table(&self, book: &Book) -> anyhow::Result<Table> {
+    pub(crate) fn table(&self, book: &Book) -> anyhow::Result<Table> {
         let advice = "is missing or damaged: put back your copy of it; or, if the directory is sound, run \
                       `alibi admin backup`, which writes it again";
         let mut table = Table::default();

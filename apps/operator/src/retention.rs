@@ -3,17 +3,18 @@
 //! Shard 0 decides between changes of one hold. From there a change spreads, by its version, to the other shards and
 //! the operator's folder, so any command carries on what another has left, and none can take a hold back in time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use alibi_base::BadInput;
+use alibi_base::{BadInput, PublicKey};
 use alibi_log::calls::{Doomed, FindPrunable, HeldSessions, Refusal, Reply, Retain, Retained, Spare};
 use alibi_log::{Filter, Hold, Pruned, is_archived};
 use alibi_records::receipts::Day;
+use alibi_records::roster::Role;
 use alibi_replica::Group;
 use alibi_rpc::Call;
-use anyhow::{Context, ensure};
-use futures_util::future::try_join_all;
+use anyhow::{Context, bail, ensure};
+use futures_util::future::{join_all, try_join_all};
 use tokio::time::timeout;
 
 use crate::strays::{advice, started};
@@ -111,6 +112,9 @@ impl Retention<'_> {
     }
 
     pub async fn hold(&self, name: &str, filter: Filter) -> anyhow::Result<()> {
+        if let Some(keys) = &filter.clients {
+            self.check_reporters(keys.clone()).await?;
+        }
         let check = |_: &[Retained], holds: &Holds| match holds.get(name).and_then(|hold| hold.filter.as_ref()) {
             Some(held) if *held != filter => {
                 Err(BadInput(format!("the hold {name:?} is already on {held}; choose another name")).into())
@@ -121,6 +125,28 @@ impl Retention<'_> {
             _ => Ok(()),
         };
         self.change(name, Some(filter.clone()), check).await
+    }
+
+    /// A hold on a mistyped key would keep nothing. A reporter who was revoked is known by her receipts.
+    async fn check_reporters(&self, mut unknown: BTreeSet<PublicKey>) -> anyhow::Result<()> {
+        // The folder or the log may know her without the directory.
+        let _ = timeout(DIRECTORY_TIME, self.session.extract()).await;
+        if let Ok(table) = self.session.folder.table(&self.session.folder.orders()?.book) {
+            unknown.retain(|key| table.get(key).is_none_or(|member| member.role != Role::Client));
+        }
+        for key in unknown {
+            let hers = Filter { clients: Some([key].into()), from: Some(Day(0)), ..Filter::default() };
+            let call = HeldSessions { holds: vec![hers], after: None };
+            let found = join_all((0..self.shards.len()).map(|shard| self.call(shard, &call))).await;
+            if found.iter().flatten().all(Vec::is_empty) {
+                let unsure = || format!("nothing was held, since the log cannot say whether {key} has receipts");
+                found.into_iter().try_for_each(|sessions| sessions.map(drop)).with_context(unsure)?;
+                bail!(BadInput(format!(
+                    "nothing was held: no known reporter and no receipt has the key {key}; compare it with `alibi admin members`"
+                )));
+            }
+        }
+        Ok(())
     }
 
     pub async fn release(&self, name: &str) -> anyhow::Result<()> {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use alibi_base::{BadInput, Home, Peer, PublicKey, files};
 use alibi_directory::Order;
@@ -89,6 +89,32 @@ impl Folder {
             all.extend(new);
             files::write_toml(&self.home().path().join(file), &all)?;
         }
+        Ok(())
+    }
+
+    /// Refuses an order that would leave the false proofs standing, while she takes them to have failed.
+    fn check_disowning(&self, roster: &Roster, who: &str, key: &PublicKey, from: Day) -> anyhow::Result<()> {
+        let (role, today) = (roster.role(key), Day::of(SystemTime::now()));
+        // A correction may lift it from every receipt, and today's may be saved tomorrow.
+        let ahead = if matches!(role, Some(Role::Disowned { .. })) { 2 } else { 0 };
+        ensure!(
+            from.0.saturating_sub(today.0) <= ahead,
+            BadInput(format!("--from {from} is in the future, so it would fail no receipt; today is {today} in UTC"))
+        );
+        let Some(role) = role.filter(|role| role.surveyed().is_some() && !names_key(who, key)) else { return Ok(()) };
+        // Nothing keeps a revoked anchor's name, and its successor often has the same.
+        let revoked = |home: Home| {
+            let (old, address) = (home.identity().ok()?.public(), address_in(&home, role)?);
+            roster.get(&old).is_none().then(|| format!("{old} for the one that was at {address}"))
+        };
+        let others = Vec::from_iter(self.retired()?.into_iter().filter_map(revoked));
+        ensure!(
+            others.is_empty(),
+            BadInput(format!(
+                "a revoked anchor may have been called {who:?} too, so give a key: {key:?} for the present one, or {}",
+                others.join(", or ")
+            ))
+        );
         Ok(())
     }
 }
@@ -207,7 +233,10 @@ impl Session {
                 role: Role::Disowned { from },
             }));
             match members.len() {
-                1 => Ok((Change::enrol(members.clone()), members[0].clone())),
+                1 => {
+                    self.folder.check_disowning(&view.roster, who, &members[0].key, from)?;
+                    Ok((Change::enrol(members.clone()), members[0].clone()))
+                }
                 0 => {
                     Err(BadInput(format!("no anchor is called {who:?}; for one that was revoked, give its whole key"))
                         .into())

@@ -90,6 +90,9 @@ pub enum Action {
     Ban {
         /// At least 12 digits of a key from `relays`
         key: String,
+        /// Take a whole key that `relays` does not show, as after a restore
+        #[arg(long)]
+        unseen: bool,
     },
     /// Add the landmarks, endpoints, planners and log shards of a layout file
     Add {
@@ -305,7 +308,7 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
                 println!("{key:?}  {standing}{}", details.unwrap_or_default());
             }
         }
-        Action::Ban { key } => println!("Banned {}", session(folder)?.ban(&key).await?),
+        Action::Ban { key, unseen } => println!("Banned {}", session(folder)?.ban(&key, unseen).await?),
         Action::Add { layout, instead_of } => {
             let layout = Layout::read(&layout)?;
             let tell = |homes: &[Home]| match homes {

@@ -183,7 +183,7 @@ fn a_sender_learns_that_an_anchor_which_timed_her_item_or_an_earlier_attempt_is_
         crate::common::eventually("the log's count", || runtime.block_on(upload.other_attempts(&line)).ok_or(()));
     assert!(told.is_exposed && told.unproved > 0, "the attempt in hand counts too: {told:?}");
 
-    room.run("admin disown tower --from 2140-01-01").ok();
+    room.lift_disowning("tower");
     room.until("outbox --home ana", |told| {
         told["items"][0]["state"]["facts"]["content"].as_str().is_some_and(|it| it != "not_proved")
     });

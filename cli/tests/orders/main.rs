@@ -4,6 +4,7 @@
 mod common;
 mod grown;
 mod killed;
+mod mistyped;
 mod outdated;
 mod registered;
 mod replacing;

@@ -27,6 +27,7 @@ fn a_disowned_root_fails_its_receipts_from_that_day_and_a_restore_keeps_that() {
     let audit = |network: &crate::common::Network, story| {
         network.run(&["audit", "--home", "edna", "--story", story, "--bundle", story])
     };
+    network.run(&["admin", "disown", "tower", "--from", &today.to_string()]).ok();
     network.run(&["admin", "disown", "tower", "--from", &Day(today.0 + 2).to_string()]).ok();
     audit(&network, "harbour").ok();
     network.run(&["audit", "--home", "edna", "--story", "harbour", "--bundle", "sealed", "--export", "plain"]).ok();

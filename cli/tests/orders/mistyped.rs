@@ -1,0 +1,62 @@
+//! An order that cannot mean what was typed is refused.
+
+use std::time::SystemTime;
+
+use alibi_base::PublicKey;
+use alibi_records::receipts::Day;
+
+use crate::common::{DIRECTORY_PORTS, Network, eventually};
+
+fn mistyped(mut key: PublicKey) -> PublicKey {
+    key.0[20] ^= 1;
+    key
+}
+
+#[test]
+fn a_hold_takes_only_the_key_of_a_reporter_or_of_receipts() {
+    let mut network = Network::start();
+    ["ana", "bo"].iter().for_each(|name| network.join(name));
+    network.prove("ana", "harbour", "news");
+    let [ana, bo] = ["ana", "bo"].map(|home| network.key_in(home));
+    let hold = |network: &Network, name, key| network.say(&format!("retention hold {name} --reporter {key}"));
+    hold(&network, "slip", mistyped(ana)).fails(2, "nothing was held");
+    eventually("a hold on a newcomer", || Some(hold(&network, "new", bo)).filter(|it| it.code == Some(0)).ok_or(()));
+    network.say("admin revoke ana").ok();
+    DIRECTORY_PORTS.iter().for_each(|port| network.kill(&format!("directory-{port}")));
+    hold(&network, "quiet", bo).ok();
+    assert!(!hold(&network, "revoked", ana).ok().contains("slip"));
+}
+
+#[test]
+fn a_ban_takes_an_unknown_key_only_on_her_word() {
+    let network = Network::start();
+    let key = network.key_in("volunteer-0");
+    network.say(&format!("admin ban {}", mistyped(key))).fails(2, "--unseen");
+    assert!(network.called("banned").is_empty());
+    for order in [key.to_string(), key.to_string(), format!("{} --unseen", mistyped(key))] {
+        network.say(&format!("admin ban {order}")).ok();
+    }
+    assert_eq!(network.called("banned").len(), 2);
+}
+
+#[test]
+fn a_disowning_takes_no_future_day() {
+    let (network, today) = (Network::start(), Day::of(SystemTime::now()));
+    let disown = |ahead| network.say(&format!("admin disown tower --from {}", Day(today.0 + ahead)));
+    disown(1).fails(2, "in the future");
+    disown(0).ok();
+    disown(365).fails(2, "in the future");
+}
+
+#[test]
+fn a_disowning_takes_no_name_that_a_revoked_anchor_may_have_had() {
+    let network = Network::start();
+    let old = network.key_in(network.home_of("relay-7300"));
+    network.say("admin revoke tower").ok();
+    network.say(&network.landmark("tower", 7301)).ok();
+    network.say("admin disown tower --from 2020-01-01").fails(2, &old.to_string());
+    let new = network.key_in(network.home_of("relay-7301"));
+    for who in ["paris".into(), format!("{new:.12}"), old.to_string()] {
+        network.say(&format!("admin disown {who} --from 2020-01-01")).ok();
+    }
+}
