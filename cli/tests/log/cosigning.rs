@@ -172,8 +172,8 @@ fn take_offers(listener: TcpListener, holds: &AtomicU64) {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_cosigner_is_led_on_from_pruned_records_although_the_replica_that_offered_them_is_gone() {
+/// A network whose cosigner has taken an offer, and the size that it holds.
+async fn with_an_offer_taken() -> (Newsroom, std::sync::Arc<AtomicU64>) {
     let mut room = Newsroom::start().await;
     room.save_session(room.reporter("old", never(&["RU"])).await, 2).await;
     let (listener, holds) = (TcpListener::bind("127.0.0.1:0").unwrap(), std::sync::Arc::new(AtomicU64::new(0)));
@@ -187,15 +187,42 @@ async fn a_cosigner_is_led_on_from_pruned_records_although_the_replica_that_offe
         files.any(|file| file.file_name().to_string_lossy().starts_with("cosigned-"))
     };
     eventually("every replica's note", async || (0..REPLICAS).all(has_noted).then_some(())).await.unwrap();
+    (room, holds)
+}
 
-    let leader = room.rig.leader(0).await.unwrap();
-    room.rig.logs.remove(&(0, leader));
+async fn prune_and_go_on(room: &Newsroom) {
     room.rig.home("operator", &room.rig.operator).unwrap();
     let folder = alibi_operator::Folder::open(&room.rig.path().join("operator")).unwrap();
     let (operator, today) = (alibi_operator::Session::open(folder).unwrap(), Day::of(std::time::SystemTime::now()));
     operator.retention().await.unwrap().prune(Day(today.0 + 1), None, |_| ()).await.unwrap();
     room.save_session(room.reporter("new", never(&["RU"])).await, 2).await;
     room.alibi("audit --home editor --story new", 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_names_a_cosigner_that_no_proof_can_lead_on() {
+    let (room, holds) = with_an_offer_taken().await;
+    prune_and_go_on(&room).await;
+    await_later_offer(&holds).await;
+    // No replica has the hashes of this tree's last tile now, as none had under 0.7.0.
+    let is_named = async || {
+        holds.store(1, Relaxed);
+        room.alibi("audit --home editor --story new", 1);
+        room.alibi("status --home operator", 1).find("[cosigner_stranded]")
+    };
+    eventually("its line in status", is_named).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cosigner_is_led_on_from_pruned_records_although_the_replica_that_offered_them_is_gone() {
+    let (mut room, holds) = with_an_offer_taken().await;
+    let leader = room.rig.leader(0).await.unwrap();
+    room.rig.logs.remove(&(0, leader));
+    prune_and_go_on(&room).await;
+    await_later_offer(&holds).await;
+}
+
+async fn await_later_offer(holds: &AtomicU64) {
     let is_led_on = async || (holds.load(Relaxed) > alibi_log::TILE_LEAVES).then_some(());
     eventually("a later offer", is_led_on).await.unwrap();
 }

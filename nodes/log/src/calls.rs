@@ -236,6 +236,15 @@ impl Call for GetStatus {
     type Reply = Result<Status, Unavailable>;
 }
 
+/// From the operator to the leader: the names of the cosigners to which it can prove nothing more, since a prune.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct GetStranded;
+
+impl Call for GetStranded {
+    const NAME: &'static str = "log.stranded";
+    type Reply = Vec<String>;
+}
+
 /// From the operator to the leader: a change to what is kept. The reply is the state after it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Retain {

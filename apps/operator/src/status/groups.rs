@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::Peer;
-use alibi_log::calls::GetStatus;
+use alibi_log::calls::{GetStatus, GetStranded};
 use alibi_replica::{Admin, Phase};
 use alibi_rpc::{Error, GetRelease};
 use futures_util::future::join_all;
@@ -64,6 +64,8 @@ struct Receipts {
     unproved: BTreeMap<&'static str, u64>,
     #[serde(skip)]
     has_gone_back: bool,
+    #[serde(skip)]
+    stranded: Vec<String>,
 }
 
 impl Session {
@@ -160,7 +162,8 @@ impl Session {
         let alibi_log::Status { totals, has_gone_back, .. } =
             self.node.call(leader, &GetStatus, TIMEOUT).await.ok()?.ok()?;
         let unproved = totals.unproved.iter().map(|(reason, count)| (reason.name(), *count)).collect();
-        Some(Receipts { proved: totals.proved, unproved, has_gone_back })
+        let stranded = self.node.call(leader, &GetStranded, TIMEOUT).await.unwrap_or_default();
+        Some(Receipts { proved: totals.proved, unproved, has_gone_back, stranded })
     }
 }
 
@@ -252,7 +255,20 @@ impl GroupState {
                       replicas, and restore it from the newest disk or backup. Then check `alibi retention show`";
         let lost =
             self.receipts.iter().filter(|it| it.has_gone_back).map(|_| Cause::GroupGoneBack.of(&self.name, advice));
-        self.leader.is_none().then_some(whole).into_iter().chain(lost).chain(each).chain(archive).collect()
+        let stranded = self.receipts.iter().flat_map(|it| &it.stranded).map(|cosigner| {
+            let advice = "signs no more, since the last records that it saw are pruned. If that lasts a minute with every \
+                          replica up, give the shard a new origin, as the runbook says";
+            Cause::CosignerStranded.of(&self.name, format!("the cosigner {cosigner} {advice}"))
+        });
+        self.leader
+            .is_none()
+            .then_some(whole)
+            .into_iter()
+            .chain(lost)
+            .chain(stranded)
+            .chain(each)
+            .chain(archive)
+            .collect()
     }
 }
 

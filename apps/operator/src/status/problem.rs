@@ -39,6 +39,7 @@ pub enum Cause {
     ArchiveDown,
     ArchiveDamaged,
     ArchiveLost,
+    CosignerStranded,
     ShardForgotten,
     BureauDown,
     SetUpFlood,

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use self::bridge::{Bridge, Held};
-use crate::calls::Reply;
+use crate::calls::{GetStranded, Refusal, Reply};
 use crate::reading::Reading;
 
 const OFFER_EVERY: Duration = Duration::from_secs(20);
@@ -50,6 +50,8 @@ struct Line {
     bridge: Bridge,
     /// Whether the last offer got no answer in time. No reader then waits for it.
     is_silent: AtomicBool,
+    /// Whether the last offer failed because the records that it last saw are pruned.
+    is_stranded: AtomicBool,
 }
 
 /// From one replica to the others, so that any can lead on from that tree once its last records are pruned.
@@ -86,6 +88,14 @@ impl Cosigning {
         is_replica: impl Fn(&PublicKey) -> bool + Send + Sync + 'static,
     ) {
         self.0.iter().for_each(|line| _ = line.node.set(node.clone()));
+        let (all, operators) = (self.clone(), log.network.operator_keys.clone());
+        node.serve(
+            move |key| operators.contains(key),
+            move |_, GetStranded| {
+                let stranded = all.0.iter().filter(|line| line.is_stranded.load(Relaxed));
+                std::future::ready(stranded.map(|line| line.key.name().to_owned()).collect())
+            },
+        );
         node.serve(is_replica, move |_, Cosigned { by, origin, size }| {
             let (all, log) = (self.clone(), log.clone());
             async move {
@@ -154,12 +164,14 @@ impl Line {
         // A cosigner must not be able to point a replica at another host.
         let client = Client::builder().redirect(reqwest::redirect::Policy::none()).build()?;
         let bridge = Bridge::open(home.path().join(format!("cosigned-{:.16}", Hash::of("alibi cosigner 1", &key))));
-        Ok(Self { node: OnceLock::new(), client, url, key, bridge, is_silent: false.into() })
+        Ok(Self { node: OnceLock::new(), client, url, key, bridge, is_silent: false.into(), is_stranded: false.into() })
     }
 
     async fn offer(&self, log: &Arc<Reading>, checkpoint: &Checkpoint) -> Option<Answer> {
         let answer = timeout(OFFER_TIME, self.add(log, checkpoint)).await;
         self.is_silent.store(answer.is_err(), Relaxed);
+        let is_pruned = |why: &anyhow::Error| matches!(why.downcast_ref(), Some(Refusal::Pruned(_)));
+        self.is_stranded.store(matches!(&answer, Ok(Err(why)) if is_pruned(why)), Relaxed);
         answer.context("it did not answer").flatten().inspect_err(|why| self.note_failure(&format!("{why:#}"))).ok()
     }
 
