@@ -46,7 +46,7 @@ impl Host for Watchful {
     fn tell(&self, _: &Item, _: News<'_>) {}
 }
 
-fn withdraw_the_disowning(room: &Newsroom) {
+pub fn withdraw_the_disowning(room: &Newsroom) {
     room.run(&format!("admin disown tower --from {}", Day(Day::of(SystemTime::now()).0 + 2))).ok();
 }
 

@@ -146,11 +146,6 @@ impl Newsroom {
         told["replies"].as_array().unwrap().iter().map(|it| it["reply"]["message"].as_str().unwrap().into()).collect()
     }
 
-    /// Corrects its day to one after every receipt.
-    fn lift_disowning(&self, anchor: &str) {
-        self.run(&format!("admin disown {anchor} --from {}", Day(Day::of(std::time::SystemTime::now()).0 + 2))).ok();
-    }
-
     fn prune_the_whole_log(&self) {
         tokio::runtime::Runtime::new().unwrap().block_on(async {
             let folder = alibi_operator::Folder::open(&self.path("alibi-network")).unwrap();
