@@ -10,4 +10,4 @@
 
 **Test.** `status_names_a_cosigner_that_no_proof_can_lead_on`.
 
-**Cost.** One more call to each shard in `status`. Cosignatures of the new origin say nothing of the old one.
+**Cost.** One more call to each shard in `status`. Audits of the restore's day fail. Cosignatures of the new origin say nothing of the old one.
