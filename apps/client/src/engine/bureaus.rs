@@ -249,7 +249,8 @@ impl Core {
         let is_done = |it: &Circuit| it.endpoint == endpoint && (it.health.is_silent() || !it.has_flights());
         self.circuits.iter_mut().filter(|circuit| is_done(circuit)).for_each(Circuit::close);
         self.progress.enter(Activity::Free);
-        let next = self.prospects.ranked(errand!(self, turn.now)).first().map(|bureau| bureau.peer);
+        let mut ranked = self.prospects.ranked(errand!(self, turn.now)).into_iter();
+        let next = ranked.find(|bureau| !dial::is_forbidden(bureau, &self.profile.policy)).map(|bureau| bureau.peer);
         let Some(((hops, choice), next)) = way.zip(next) else { return };
         let mut route = self.route_by(&hops, next);
         if self.turn_to(next.key, turn) {

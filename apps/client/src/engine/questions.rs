@@ -53,10 +53,11 @@ impl Core {
     /// After a fault she tries another instance, if she has one, as she would with a message.
     pub(super) fn service_tried(&mut self, id: LinkId, fault: Option<Refusal>, turn: &Turn) {
         let endpoint = self.circuits[id].endpoint;
+        let lacks_it = matches!(fault, Some(Refusal::NoSuchService { .. }));
         if let Some((service, ..)) = self.questions.doubted.take_if(|(_, asked, _)| *asked == endpoint) {
-            self.prospects.said(endpoint, service, !matches!(fault, Some(Refusal::NoSuchService { .. })));
+            self.prospects.said(endpoint, service, !lacks_it);
         } else if self.questions.service.is_some() {
-            fault.iter().for_each(|_| self.prospects.ails(endpoint, true, turn.now));
+            fault.iter().for_each(|_| self.prospects.failed_trial(endpoint, lacks_it, turn.now));
             self.questions.inbox = Some((endpoint, fault));
         }
     }

@@ -57,6 +57,11 @@ pub struct Call<'a> {
     pub newest_used: u64,
 }
 
+/// Whether it is in one of the policy's regions. Even with no payload, it would see her key, her plans and her receipts.
+pub fn is_forbidden(bureau: &Bureau, policy: &Policy) -> bool {
+    Borders::current().regions(policy).is_ok_and(|regions| regions.touches(bureau.place))
+}
+
 /// The furthest that a circuit got before it failed, since one was last open. Silence is blamed on nothing beyond that.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Reach {
@@ -348,8 +353,12 @@ impl Dialer {
     /// The instance for this attempt. Bureaus take turns, since all the instances of one may have died together.
     fn destination(&self, call: &Call, attempts: usize) -> Option<&Bureau> {
         let find = |key: &PublicKey| self.bureaus().find(|bureau| bureau.peer.key == *key);
-        let wanted = Vec::from_iter(call.bureaus.iter().filter_map(find));
-        let others = Vec::from_iter(self.bureaus().filter(|bureau| !call.bureaus.contains(&bureau.peer.key)));
+        let mut wanted = Vec::from_iter(call.bureaus.iter().filter_map(find));
+        let mut others = Vec::from_iter(self.bureaus().filter(|bureau| !call.bureaus.contains(&bureau.peer.key)));
+        // If she forbids all that she knows, only one of them can tell her of a newer one.
+        if self.bureaus().any(|bureau| !is_forbidden(bureau, call.policy)) {
+            [&mut wanted, &mut others].into_iter().for_each(|list| list.retain(|it| !is_forbidden(it, call.policy)));
+        }
         let (mut bureaus, turn) = match attempts / ELSEWHERE_EVERY {
             _ if wanted.is_empty() => (others, attempts - 1),
             _ if others.is_empty() => (wanted, attempts - 1),
@@ -493,7 +502,9 @@ fn find_bureau(
     let is_known = |named: &Bureau| {
         known.clone().find(|it| it.peer.key == named.peer.key).is_some_and(|latest| latest.peer == named.peer)
     };
-    calls.find_bureau(call.newest_used, |snapshot, named| snapshot < invited.snapshot || is_known(named), turn)
+    let is_of_no_use =
+        |snapshot, named: &Bureau| snapshot < invited.snapshot || is_known(named) || is_forbidden(named, call.policy);
+    calls.find_bureau(call.newest_used, is_of_no_use, turn)
 }
 
 /// The relays that claim to be in none of the policy's regions.
@@ -526,5 +537,31 @@ pub fn dismissal(ending: &Ending) -> Option<Dismissal> {
     match ending {
         Ending::Endpoint { reason } => codec::decode(reason).ok(),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_proof::Disc;
+
+    use super::*;
+
+    #[test]
+    fn a_bureau_in_a_forbidden_country_is_dialled_only_if_she_knows_no_other() {
+        let policy = &Policy::new(["KE".parse().unwrap()], false);
+        let [paris, nairobi] = [(1, "48.85,2.35"), (2, "-1.29,36.82")].map(|(number, place)| Bureau {
+            name: place.into(),
+            peer: Peer { key: PublicKey([number; 32]), address: ([192, 0, 2, number], 7400).into() },
+            place: Disc::new(place.parse().unwrap(), 0),
+        });
+        let (both, keys) = ([paris.clone(), nairobi.clone()], [paris.peer.key, nairobi.peer.key]);
+        for (known, bureaus, only) in
+            [(&both[..], &keys[..1], &paris), (&both, &keys, &paris), (&both[1..], &[], &nairobi)]
+        {
+            let contacts = Contacts { bureaus: known.to_vec(), ..Contacts::naming([].iter()) };
+            let dialer = Dialer::new(contacts.into(), None, None, STAGGER);
+            let call = Call { from: None, policy, bureaus, ipv6_only: false, suspects: None, newest_used: 0 };
+            (1..20).for_each(|attempts| assert_eq!(dialer.destination(&call, attempts), Some(only)));
+        }
     }
 }

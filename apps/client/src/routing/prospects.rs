@@ -64,6 +64,8 @@ struct Prospect {
     is_sought: bool,
     /// From when it first said that it is ailing, until its latest word of that is old.
     ailing: Range<Stamp>,
+    /// Whether it lacks the service that she examines. She leaves it as if it ailed, but that is nobody's trouble.
+    lacks_examined: bool,
 }
 
 /// What limits the choice just now.
@@ -131,6 +133,7 @@ impl Prospects {
                 asked: Vec::new(),
                 is_sought: false,
                 ailing: Range::default(),
+                lacks_examined: false,
             };
             self.all.push(earlier.extract_if(.., |it| it.bureau == *bureau).next().unwrap_or_else(new));
         }
@@ -225,6 +228,12 @@ impl Prospects {
         it.ailing = if is_ailing { since..now + PASSED_FOR } else { Range::default() };
     }
 
+    /// Takes word that an instance has failed the trial of a service, perhaps since it `lacks_it`.
+    pub fn failed_trial(&mut self, key: PublicKey, lacks_it: bool, now: Stamp) {
+        self.ails(key, true, now);
+        self.get_mut(key).into_iter().for_each(|it| it.lacks_examined = lacks_it);
+    }
+
     /// The best instance to go to, if the current one is ailing and moving would lose nothing. One that was refused or
     /// silent when last tried is not worth a circuit that works. A busy client always awaits some reply, so replies hold
     /// her only for a while.
@@ -232,11 +241,15 @@ impl Prospects {
         let is_ailing = |it: &&Prospect| it.ailing.contains(&errand.now);
         let current = self.get(errand.current?).filter(is_ailing)?;
         let is_held = errand.has_streams || errand.awaits_reply && errand.now < current.ailing.start + PATIENCE;
-        if is_held || self.all.iter().filter(is_ailing).count() >= MOST_AILING {
+        if is_held || self.all.iter().filter(|it| is_ailing(it) && !it.lacks_examined).count() >= MOST_AILING {
             return None;
         }
         let may_be_well = |it: &&Prospect| {
-            !is_ailing(it) && it.passed_until <= errand.now && it.silences == 0 && it.refusal.is_none()
+            !is_ailing(it)
+                && !it.lacks_examined
+                && it.passed_until <= errand.now
+                && it.silences == 0
+                && it.refusal.is_none()
         };
         let well = self.eligible(errand).filter(may_be_well).filter(|it| is_listed(&it.bureau.peer.key));
         well.max_by(|one, other| one.score_us().total_cmp(&other.score_us())).map(|it| it.bureau.peer.key)
@@ -515,6 +528,16 @@ mod tests {
             prospects.refuge(errand(key, &request), |_| true)
         });
         assert_eq!(visited.take(20).count(), MOST_AILING);
+    }
+
+    #[test]
+    fn an_examination_tries_each_instance_once_for_a_service_that_they_lack() {
+        let (mut prospects, keys, request) = at_the_first(&["paris"; 9]);
+        let visited = std::iter::successors(Some(keys[0]), |&key| {
+            prospects.failed_trial(key, true, Stamp::default());
+            prospects.refuge(Errand { request: None, ..errand(key, &request) }, |_| true)
+        });
+        assert_eq!(visited.take(20).count(), keys.len());
     }
 
     #[test]
