@@ -16,6 +16,6 @@
 **Tests.** In `absences.rs`: `the_close_of_a_connection_waits_for_its_absent_instance` and the two after it, `new_connections_go_to_the_instance_that_has_the_only_lasting_one`, and `connections_that_all_last_alike_end_up_at_one_instance`.
 In `streams.rs`: `new_connections_go_to_one_instance_although_older_ones_wait_for_a_dead_one`.
 
-**Cost.** A visit that only closes a connection holds up the others once, for under 2 s in the tests.
+**Cost.** A visit that only closes a connection holds up the others once, for 1.8 s in a run of real processes.
 
 **Still open.** Lasting connections at two instances take turns, and a service that only another instance has is out of reach meanwhile. Both need a lease, a plan and a circuit for each instance at once, which was not built.

@@ -25,6 +25,9 @@ These are from the simulator, on seeds that were not tuned on, except for three 
 | The same with every client under `echo`, three seeds | 0.01 | 0.01 |
 | Its shifts | 202 | 259 |
 
+On real processes, six reporters had 350, 800 or 1,500 ms added to their links for 10 s, with 25 ms of jitter. Three raised alerts before, and five after.
+The miss was of 350 ms under `own`, and was not traced. Twelve more of 350 ms all raised one.
+
 ## Options that failed
 
 Each is the nearly full machine's share on its three worst seeds, which was 0.49 before and is 0.45 now.
