@@ -259,7 +259,8 @@ async fn a_nearly_full_follower_keeps_up() {
     history.check(&cluster, [follower]).await;
 }
 
-async fn a_full_follower_keeps_the_dropped_file(file: u64) -> bool {
+/// A group that has gone on, and dropped a file, while this follower's disk was full.
+async fn past_a_full_follower(file: u64) -> (Cluster, usize) {
     let (cluster, history) = filled().await;
     let (group, follower) = (cluster.group(), (cluster.settle(0..3).await + 1) % 3);
     cluster.disk_fault(follower, "full");
@@ -267,7 +268,30 @@ async fn a_full_follower_keeps_the_dropped_file(file: u64) -> bool {
     history.fill(&group, 11, ROWS_PER_FILE / 20).await;
     group.call(&Write::DropFile(file), PATIENCE).await.unwrap();
     tokio::time::sleep(2 * A_WHILE).await;
+    (cluster, follower)
+}
+
+async fn a_full_follower_keeps_the_dropped_file(file: u64) -> bool {
+    let (cluster, follower) = past_a_full_follower(file).await;
     cluster.data(follower).join("files").join(file_name(file)).exists()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_full_follower_catches_up_once_it_has_room() {
+    for restarts in [false, true] {
+        let (mut cluster, follower) = past_a_full_follower(1).await;
+        if restarts {
+            cluster.kill(follower);
+            cluster.start(follower);
+        }
+        cluster.disk_fault(follower, "");
+        for file in [0, 2] {
+            let sound = read_file(&cluster, (follower + 1) % 3, file).await.unwrap();
+            assert!(read_file(&cluster, follower, file).await.unwrap() == sound);
+        }
+        let dropped = cluster.data(follower).join("files").join(file_name(1));
+        cluster.wait_for(follower, "rid of the file", |status| status.takes_commands && !dropped.exists()).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
