@@ -125,6 +125,9 @@ fn caps_hold_across_restarts() {
         .unwrap();
     network.spawn("capped", &["relay", "--home", "capped", "--monthly-gb", "0.5"]);
     await_words(&network, "capped", 0, "of 0.5 GB");
+    eventually("a TCP call in the new month", || {
+        TcpStream::connect_timeout(&network.address(7600).parse().unwrap(), Duration::from_secs(1))
+    });
 
     restart(&mut network, "capped", &["--monthly-gb", "1"]);
     await_words(&network, "capped", 0, "of 1 GB");
@@ -133,14 +136,19 @@ fn caps_hold_across_restarts() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_relay_that_has_spent_its_cap_answers_no_tcp_caller() {
+fn a_relay_that_has_spent_its_cap_answers_no_tcp_caller() {
     let mut network = Network::start();
     first_start(&mut network, "capped", 7600, &["--place", PLACE, "--monthly-gb", "0.0001"]);
     flood(&network, 7600, &status(&network, "capped")["key"], 2000);
     await_words(&network, "capped", 1, "spent its monthly cap");
-    let call = TcpStream::connect_timeout(&network.address(7600).parse().unwrap(), Duration::from_secs(10));
-    assert!(call.is_err_and(|why| why.kind() == std::io::ErrorKind::TimedOut), "a known issue");
+    let is_silent = |network: &Network| {
+        let call = TcpStream::connect_timeout(&network.address(7600).parse().unwrap(), Duration::from_secs(10));
+        call.is_err_and(|why| why.kind() == std::io::ErrorKind::TimedOut)
+    };
+    assert!(is_silent(&network));
+    restart(&mut network, "capped", &[]);
+    await_words(&network, "capped", 1, "spent its monthly cap");
+    assert!(is_silent(&network), "after a restart");
 }
 
 #[test]

@@ -23,6 +23,7 @@ pub struct Door {
     bell: Doorbell,
     listeners: Vec<TcpListener>,
     identity: Identity,
+    is_deaf: bool,
     /// Only while it is used, and a few seconds longer.
     hall: Option<Box<Hall>>,
 }
@@ -52,7 +53,7 @@ impl Door {
             listeners.push(tcp::listen(SocketAddr::new(address.ip(), WEB_PORT)).context(advice)?);
         }
         let bell = Doorbell::new(&listeners, address).context("cannot watch the TCP ports")?;
-        Ok(Some(Self { bell, listeners, identity: identity.clone(), hall: None }))
+        Ok(Some(Self { bell, listeners, identity: identity.clone(), is_deaf: false, hall: None }))
     }
 
     pub fn ports(&self) -> Vec<u16> {
@@ -61,6 +62,16 @@ impl Door {
 
     pub fn connections(&self) -> usize {
         self.hall.as_ref().map_or(0, |hall| hall.callers.len())
+    }
+
+    /// For a relay that rests, whose kernel would otherwise answer each caller before the relay could hang up.
+    #[inline]
+    pub fn set_deaf(&mut self, is_deaf: bool) -> anyhow::Result<()> {
+        if std::mem::replace(&mut self.is_deaf, is_deaf) != is_deaf {
+            let set = self.listeners.iter().try_for_each(|listener| tcp::set_deaf(listener, is_deaf));
+            set.context("cannot keep the monthly cap at the TCP ports")?;
+        }
+        Ok(())
     }
 
     /// While it is used: what to wait on beside the socket, and until when at most.

@@ -10,8 +10,8 @@ use alibi_net::{clock, suspend};
 use alibi_onion::relay::Host;
 use alibi_onion::{Incoming, Outgoing, Purpose};
 use alibi_protocol::signpost::Signpost;
-use alibi_records::Network;
 use alibi_records::registration::Standing;
+use alibi_records::{Network, Scope};
 use anyhow::Context;
 
 use crate::calendar::Calendar;
@@ -63,7 +63,7 @@ impl<H: Hook> Node<H> {
             listen => Socket::bind(listen),
         };
         let socket = socket.with_context(|| format!("cannot listen on UDP {}", config.listen))?;
-        let socket = if config.offered_per_s() > BUSY_PER_S { socket } else { socket.without_trains() };
+        let socket = if may_send_trains(&config) { socket } else { socket.without_trains() };
         if let Some(doubt) = udp::wrong_host(config.listen, socket.local_addr()) {
             tracing::warn!("{doubt}");
         }
@@ -121,6 +121,8 @@ impl<H: Hook> Node<H> {
     pub fn run(mut self) -> anyhow::Result<()> {
         let mut inbox = Inbox::default();
         loop {
+            let is_resting = self.is_resting();
+            self.door.iter_mut().try_for_each(|door| door.set_deaf(is_resting))?;
             self.wait(&mut inbox)?;
             let (now, bytes_before) = (clock::now(), self.carrier.uplink.totals.bytes);
             if !self.carrier.see_time(now) {
@@ -299,5 +301,29 @@ impl<H: Hook> Node<H> {
             }
             self.reported = Some(obstacle);
         }
+    }
+}
+
+/// Trains pay only in a fast relay, and [NAT can spoil them](Socket::without_trains). So it must listen on the very
+/// address at which others see it.
+fn may_send_trains(config: &Config) -> bool {
+    config.offered_per_s() > BUSY_PER_S && matches!(Scope::of(config.listen.ip()), Scope::Public | Scope::Loopback)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_relay_that_may_be_behind_nat_sends_trains_however_fast_it_is() {
+        let sends_trains = |listen: &str, capacity: u32| {
+            let stored =
+                format!("listen = '{listen}:7400'\nposition = {{ lat = 50.0, lon = 8.0 }}\ncapacity = {capacity}");
+            may_send_trains(&toml::from_str(&stored).unwrap())
+        };
+        for listen in ["0.0.0.0", "[::]", "172.17.0.2", "192.168.1.9", "100.64.0.1", "[fd00::2]"] {
+            assert!(!sends_trains(listen, 100_000), "{listen}");
+        }
+        assert!(sends_trains("192.0.2.1", 100_000) && !sends_trains("192.0.2.1", 2_000));
     }
 }

@@ -165,3 +165,37 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(WAITING_CALLERS)?;
     Ok(socket.into())
 }
+
+/// Has the kernel answer a listener's callers, or drop them in silence, where a closed port would send resets.
+///
+/// It then takes only packets that have all of their time to live left, which none has that passed a router.
+pub fn set_deaf(listener: &TcpListener, is_deaf: bool) -> io::Result<()> {
+    let (socket, least) = (socket2::SockRef::from(listener), if is_deaf { u8::MAX.into() } else { 0 });
+    if listener.local_addr()?.is_ipv6() {
+        socket.set_min_hopcount_v6(least)?;
+    }
+    socket.set_min_ttl_v4(least)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpStream;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_deaf_listener_answers_no_caller_of_either_family_until_it_hears_again() {
+        let ways = [("127.0.0.1:0", "127.0.0.1"), ("[::]:0", "127.0.0.1"), ("[::]:0", "::1")];
+        let has_ipv6 = TcpListener::bind("[::1]:0").is_ok();
+        for (own, called) in ways.into_iter().take(if has_ipv6 { 3 } else { 1 }) {
+            let listener = listen(own.parse().unwrap()).unwrap();
+            let called = SocketAddr::new(called.parse().unwrap(), listener.local_addr().unwrap().port());
+            let call = |ms| TcpStream::connect_timeout(&called, Duration::from_millis(ms)).err().map(|why| why.kind());
+            set_deaf(&listener, true).unwrap();
+            assert_eq!(call(200), Some(io::ErrorKind::TimedOut), "{own} at {called}");
+            set_deaf(&listener, false).unwrap();
+            assert_eq!(call(60_000), None, "{own} at {called}");
+        }
+    }
+}
