@@ -2,12 +2,13 @@
 
 mod common;
 
-use std::net::{TcpStream, UdpSocket};
+use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::time::{Duration, Instant};
 
+use alibi_directory::calls::WriteNothing;
 use alibi_onion::survey::Challenge;
-use alibi_records::addresses::{Cursor, Question};
-use common::{Network, PLACE, eventually};
+use alibi_records::addresses::{Answer, Cursor, Question};
+use common::{DIRECTORY_PORTS, Network, PLACE, THIS_BUILD, eventually};
 use serde_json::Value;
 
 const NETWORK_TOML: &str = "alibi-network/network.toml";
@@ -90,6 +91,63 @@ fn a_replica_tells_the_listed_addresses_only_to_a_host_that_runs_a_node() {
     let listen = format!("{host}:7600");
     network.spawn("new", &["relay", "--home", "new", "--network", NETWORK_TOML, "--listen", &listen, "--place", PLACE]);
     eventually("an answer to the new relay's host", || ask(&stranger));
+}
+
+/// Whether the directory's replica at this port tells relays of the node at that one, if it answers.
+fn lists(network: &Network, replica: u16, node: u16) -> Option<bool> {
+    let (socket, mut bytes) = (UdpSocket::bind(network.address(0)).unwrap(), [0; 1200]);
+    socket.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+    socket.send_to(&Question { nonce: 1, from: Cursor::default() }.encode(), network.address(replica + 1)).unwrap();
+    let length = socket.recv(&mut bytes).ok()?;
+    Some(Answer::decode(&bytes[..length])?.changes.contains(&(SocketAddr::from((network.ip, node)).into(), true)))
+}
+
+/// Has the directory commit more entries than a leader sends a follower at once.
+fn outrun_one_batch(network: &Network) {
+    let home = alibi_base::Home::new(network.path("alibi-network"));
+    let peers = alibi_records::Network::of(&home).unwrap().directory_peers();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let node = alibi_rpc::Node::caller(&home.identity().unwrap(), peers[0].address).unwrap();
+        let write = async |group: alibi_replica::Group| {
+            for _ in 0..200 {
+                group.call(&WriteNothing, Duration::from_secs(60)).await.unwrap();
+            }
+        };
+        let writers = std::iter::repeat_n(alibi_replica::Group::new(&node, &peers), 21).map(write);
+        tokio::task::JoinSet::from_iter(writers).join_all().await;
+    });
+}
+
+/// It applies the first batch that it cannot log, gets no other, and goes on hearing its leader.
+#[test]
+fn a_replica_that_is_behind_on_a_full_disk_gives_relays_no_old_addresses() {
+    let mut network = Network::empty(common::own_ip(), THIS_BUILD.into());
+    network.environment = Box::new(|arguments| match arguments {
+        ["directory", "--home", home, ..] => vec![("ALIBI_DISK_FAULTS", format!("{home}/faults"))],
+        _ => Vec::new(),
+    });
+    let mut network = network.found(&format!("services.echo.address = \"{}\"", common::echo_service()));
+    let leader = eventually("a leader", || {
+        let status: Value = serde_json::from_str(&network.run(&["status", "--json"]).out)?;
+        serde_json::from_value(status["groups"][0]["leader"].clone()).map(|it: SocketAddr| it.port())
+    });
+    let full = DIRECTORY_PORTS.into_iter().find(|port| *port != leader).unwrap();
+    let name = format!("directory-{full}");
+    let await_listed = |network: &Network, replica, node| {
+        eventually("a listed address", || lists(network, replica, node).filter(|it| *it).ok_or((replica, node)))
+    };
+    await_listed(&network, full, 7500);
+    std::fs::write(network.home_of(&name).join("faults"), "full").unwrap();
+    network.await_log(&name, "a write failed");
+    outrun_one_batch(&network);
+
+    first_start(&mut network, "new", 7600, &["--place", PLACE]);
+    await_listed(&network, leader, 7600);
+    eventually("an end to old addresses", || {
+        (0..50).all(|_| lists(&network, full, 7600) != Some(false)).then_some(()).ok_or(())
+    });
+    std::fs::write(network.home_of(&name).join("faults"), "").unwrap();
+    await_listed(&network, full, 7600);
 }
 
 /// Challenges a relay as fast as it will answer, and returns how many answers came.

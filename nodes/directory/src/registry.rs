@@ -3,8 +3,10 @@
 //! A stranger's datagram costs one HMAC and gets a shorter answer. Signatures are checked only once a ticket shows
 //! that the sender receives at its address.
 //!
-//! A replica gives tickets only while it is in touch with a majority and the witnesses, and no standing that they have
-//! not confirmed.
+//! A replica answers only while it is [in touch](touch) with a majority and the witnesses, and gives no standing that
+//! they have not confirmed.
+
+mod touch;
 
 use std::collections::HashMap;
 use std::io;
@@ -24,6 +26,7 @@ use aws_lc_rs::{constant_time, hmac};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+use self::touch::Touch;
 use crate::calls::Register;
 use crate::listing::Application;
 use crate::second_address;
@@ -114,11 +117,11 @@ impl Reminder {
         }
     }
 
-    async fn remind_unheard(self) {
+    async fn remind_unheard(self, touch: Touch) {
         loop {
             tokio::time::sleep(REMIND_EVERY).await;
             // Each replica that is in touch asks, since a volunteer's list of them may lack the leader.
-            if !is_in_touch(&self.replica) {
+            if !touch.holds() {
                 continue;
             }
             let mut unheard = self.replica.local(|state| state.listing.unheard_addresses()).unwrap_or_default();
@@ -146,7 +149,8 @@ pub fn start(
     let sealer = Sealer(hmac::Key::new(hmac::HMAC_SHA256, &Hash::of("alibi ticket key", &signing_key.seed()).0));
     let reminder =
         Reminder { socket: socket.clone(), sealer: sealer.clone(), replica: replica.clone(), lost: Arc::default() };
-    tokio::spawn(reminder.clone().remind_unheard());
+    let touch = Touch::keep(replica.clone());
+    tokio::spawn(reminder.clone().remind_unheard(touch.clone()));
     let (waiting, queue) = mpsc::channel(MAX_WAITING);
     tokio::spawn(commit(queue, replica.clone(), group, socket.clone()));
     let (listing, checked) = (replica.clone(), waiting.clone());
@@ -159,7 +163,7 @@ pub fn start(
         let mut listed = Addresses { snapshot: 0, log: addresses::Log::new(rand::random()) };
         loop {
             socket.receive(&mut inbox, None).expect("a bound socket can be read");
-            if !is_in_touch(&registry.replica) {
+            if !touch.holds() {
                 continue;
             }
             for datagram in inbox.datagrams() {
@@ -201,12 +205,6 @@ fn point(state: &State, sign::Question { relay, nonce }: sign::Question, from: I
     let view = &state.view;
     view.entries.get(&relay).filter(|entry| entry.address.ip() == from)?;
     sign::Answer { nonce, sign: &bureau_sign(view.head?, &view.anchors, rand::random())? }.encode()
-}
-
-/// One that has been replaced, and has not heard so, must not keep a node from the present ones.
-fn is_in_touch(replica: &Replica<State>) -> bool {
-    let status = replica.status();
-    status.has_quorum && status.reaches_witnesses
 }
 
 impl Registry {
