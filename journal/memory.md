@@ -94,6 +94,21 @@ The first two and the snapshots fill slowly, and could each explain a rise that 
 | Goals, legs, refusals and bureaus | 100,000 each, but a million legs, and only while in use |
 | Shared tables | Dropped each second |
 
+| In an endpoint | Bound |
+|---|---|
+| Hellos that were seen | Two generations of 200,000, in 4.5 MiB. It gains one for each payload circuit and doubles as it fills, so it can explain steps for hours. That was not measured. |
+| Circuits, their timers and their clients' shares | 200,000 and 512 MiB of buffers for each thread. Each goes when its circuit closes. |
+| In each circuit | One window of round trips, 8 contexts, 8 landmarks and 256 errands |
+| Senders and their kept replies | Until about a minute after a sender's last circuit; 4,096 messages each, and 256 MiB in all |
+| Creates that wait | 2,048 in the porch, and 4 each of 2,048 strangers |
+| Checked credentials | Those used in the last two periods of 5 minutes |
+| Requests at a framed service | 8,192, for 20 s, and 64 MiB unwritten |
+| Contexts sent to a shard | 65,536, and only while in use |
+| Losses by host | **None**: tens of bytes for each host that it has had a connection with |
+| The pulse's channels | **None**: one key and count for each run of a watcher. Forgetting one could use a nonce twice. |
+
+The last two grow with the cooperative's hosts and restarts, and not with load.
+
 A client's outbox, queue and memories of relays, leases and bureaus have fixed sizes, or end with their circuit or time. Its counts do not: it keeps 24 bytes for each circuit that had an Unproved round trip, and 8 for each that it stopped, until it exits.
 Forgetting one would let that circuit carry more Unproved payload than she allowed.
 

@@ -66,8 +66,3 @@ A relay must be able to test whether an address is listed. While a create names 
 
 Neither would hide the addresses from a relay's owner. The directory names an instance to any listed relay, so that reporters can find a moved bureau. Landmarks challenge his relay, and each
 names up to 24 volunteers, drawn anew every 30 s among 6,000. By arithmetic, 64 landmarks give him nine in ten within five minutes.
-
-## A relay that has spent its cap still answers TCP
-
-Its kernel answers each caller before the relay can hang up, and a closed port would send resets. A filter on the listening socket that drops every packet was built and taken out.
-Linux 7.3 refuses one on a TCP socket to a process without privileges, and a relay runs with none.

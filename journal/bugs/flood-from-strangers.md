@@ -11,3 +11,11 @@
 **Tests.** `a_flood_from_strangers_costs_few_handshakes_and_keeps_no_relay_out`. The delays were not measured again.
 
 **Cost.** During a flood, a relay whose packets leave from another address than it lists counts as a stranger.
+
+**Still open.** `known_issue_a_flood_from_the_forged_addresses_of_thousands_of_relays_keeps_no_newcomer_out`. Three mends within the porch were weighed, and none was built:
+
+- A newcomer could oust the oldest create. That would pass the test, whose newcomer comes last, but the flood's next 2,048 would oust hers.
+- Exits that already have circuits could go first. Their addresses can be forged like any other.
+- A larger porch holds creates for longer than the half second after which they are refused.
+
+Until its handshake is done, a forged create under her exit's address looks just like hers. So every order of service gives both the same chance.

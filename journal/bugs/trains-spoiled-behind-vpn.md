@@ -8,8 +8,11 @@
 Single packets were right, and so were trains without NAT. The sender gets no error.
 
 **Fix.** Any socket that is only for calling others sends each packet alone, QUIC's too. The first fix had left out `--via-landmark` and editors, as its independent test found.
-So does a relay that offers at most 10,000 packets a second, which is about 100 Mbit/s. The manual tells a larger one not to run so.
+So does a relay, unless it offers over 10,000 packets a second, which is about 100 Mbit/s, and listens on one public or loopback address. At first every fast relay kept its trains, and the manual warned.
+One that is told to listen on a public address, and whose machine translates even that into a TUN device, would still lose trains.
 
-**Tests.** `a_callers_socket_hands_over_each_packet_alone_even_on_a_new_port`, `a_port_that_is_only_for_calling_sends_no_trains`.
+**Passed over.** Looking for a TUN device misses the host's from inside a container. No trains in any relay would cost CPU where no NAT is.
 
-**Cost.** One system call for each packet, in an endpoint's calls to the log too. That was not measured.
+**Tests.** `a_callers_socket_hands_over_each_packet_alone_even_on_a_new_port`, `a_port_that_is_only_for_calling_sends_no_trains`, `no_relay_that_may_be_behind_nat_sends_trains_however_fast_it_is`. No fast relay was run behind a real TUN device.
+
+**Cost.** One system call for each packet, in an endpoint's calls to the log and in a fast relay with the default `--listen` too. That was not measured.
