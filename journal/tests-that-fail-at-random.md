@@ -110,3 +110,8 @@ This gives up the last real-process test that repeated no message. A rare latene
 | `a_caller_finds_the_leader_of_a_group_whose_terms_went_back` | By reading, the witnesses were imaged before the group's first round, so it rightly found itself forgotten. | The test waits for that round. |
 | `status_names_an_instance_that_is_dead_or_out_of_place_and_a_shard_that_is_down` | Probably a sound replica answered late, and was listed first. | It asks until only the dead one is down. |
 | `orders_about_witnesses` | The only witness gave no answer for 5 s, and logged nothing. | None. It was not traced. |
+
+## A restarted anchor is unlisted for a moment
+
+`nodes_serve_though_none_of_their_lines_can_be_written` failed once on a busy machine: `status` passed, and `invite` then found no endpoint in service. The restarted nodes write no log there, so the cause comes from reading.
+An anchor that registers a new run leaves the snapshot until its first dispatch names its boot, and `status` can pass on the old run's entry just before. The test now also waits until both new runs are listed.

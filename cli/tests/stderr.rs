@@ -5,6 +5,8 @@ mod common;
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::process::Child;
 
+use alibi_base::Home;
+use alibi_directory::Follower;
 use common::{Network, eventually};
 use rustix::io::ioctl_fionbio;
 
@@ -24,9 +26,16 @@ impl Drop for Running {
     }
 }
 
-#[test]
-fn nodes_serve_though_none_of_their_lines_can_be_written() {
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_serve_though_none_of_their_lines_can_be_written() {
     let (mut network, (_unread, full)) = (Network::start(), full_pipe());
+    let anchors = ["relay-7300", "endpoint-7400"].map(|name| Home::new(network.home_of(name)));
+    let file = alibi_records::Network::of(&anchors[0]).unwrap();
+    let caller = alibi_rpc::Node::caller(&anchors[0].identity().unwrap(), file.directory[0].address).unwrap();
+    let directory = Follower::start(&caller, &file);
+    let run_of =
+        |home: &Home| directory.view().entries.get(&home.identity().unwrap().public()).map(|it| it.circuit_key);
+    let old_runs = anchors.each_ref().map(|home| eventually("an anchor's listing", || run_of(home).ok_or(())));
     let nodes =
         [("endpoint", "endpoint-7400"), ("relay", "relay-7300"), ("planner", "planner-7200"), ("log", "log-7100")];
     let _running = nodes.map(|(program, name)| {
@@ -34,6 +43,10 @@ fn nodes_serve_though_none_of_their_lines_can_be_written() {
         let mut command = network.command(&[program, "--home", network.home_of(name).to_str().unwrap()]);
         Running(command.stderr(full.try_clone().unwrap()).spawn().unwrap())
     });
+    // An anchor is unlisted for a moment between its old run and its new one, and `status` can pass before that.
+    for (home, old) in anchors.iter().zip(old_runs) {
+        eventually("its new run's listing", || run_of(home).filter(|run| *run != old).ok_or(()));
+    }
     network.await_status("volunteer relay");
     network.join("reporter");
     network.prove("reporter", "harbour", "hello");
