@@ -10,6 +10,7 @@
 
 **Test.** `a_posted_folder_called_files_is_not_taken_for_the_items_own`.
 
-**Later.** After `post c1/files/b.jpg c2/files/b.jpg`, the second original still failed, since its path ends as the first one's place in the item does. One rule now serves every namesake: a folder is an item's only if a certificate lies beside it, or the namesake or its folder is in it. The test is `the_second_original_of_one_name_passes_in_a_folder_called_files`.
+**Still open.** After `post c1/files/b.jpg c2/files/b.jpg`, the second original fails. Its path looks like that of an overwritten file in a copy of the item, which must fail. So does that of an original whose folder `files` lies beside a certificate.
+`known_issue_the_second_original_of_one_name_passes_in_a_folder_called_files` shows the first.
 
-**Cost.** In a copy of an item that has neither, a file that its namesake has overwritten passes, as it would in any other folder. `verify` names the item's file that it is.
+**Tried, and undone.** A folder counted as an item's only if a certificate lay beside it, or the namesake or its folder was in it. The original then passed, but so did an overwritten file in a copy of an item that had neither. The independent check of changed tests found that. The two inputs are the same, and a false failure is the lesser harm.

@@ -187,13 +187,9 @@ impl Certified<'_> {
         let is_namesake = |listed: &Listed| {
             let path = Path::new(&listed.path);
             let Some((place, root)) = place.zip(root.as_ref()) else { return path.file_name() == given.file_name() };
-            // A folder of hers may be called `files` too. An item's shows by its certificate, or by the namesake's own place.
-            let is_in_item = || {
-                let mut signs =
-                    path.ancestors().filter(|part| !place.starts_with(part)).chain([Certificate::FILE.as_ref()]);
-                signs.any(|sign| root.join(sign).exists())
-            };
-            path == place || path.file_name() == given.file_name() && !is_in_item()
+            // A folder that she sent may be called `files` too, and her originals there lie in no item.
+            let is_in_item = || root.join(Certificate::FILE).exists() || root.join(path).exists();
+            path == place || path.ends_with(place) && !is_in_item()
         };
         let may_be_renamed = file.0 > 0 && !files.iter().any(is_namesake);
         let mut candidates = files.iter().filter(|listed| may_be_renamed || is_namesake(listed));
