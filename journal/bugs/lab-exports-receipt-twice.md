@@ -9,7 +9,7 @@ The log allows that, since any shard may save any run. `alibi audit`, its export
 But the lab had an export of its own, which never took out a receipt that a worse one had outranked.
 
 **Fix.** That export is gone. The lab runs an audit, and writes its file by the same code as `alibi audit --export`.
-The judge lets `snapshot_lost` follow a Proved receipt. It still checks that proof, and still objects if she was told Proved.
+The judge lets `snapshot_lost` follow another receipt, in a world that wipes or rolls back the directory. It still checks that proof, and still objects if she was told Proved.
 
 **Tests.** `a_claim_that_is_sent_again_to_another_shard_after_the_directory_went_back_counts_once_as_unproved` makes that state, and shows that users' commands were right.
 The judge has `a_proved_receipt_may_give_way_to_one_without_its_snapshot_unless_she_was_told_proved`.

@@ -174,10 +174,11 @@ fn a_sender_learns_of_the_disowning_of_an_item_that_left_her_outbox_under_releas
     room.fetch_all("edna");
     assert_eq!(room.tend_outbox(), [""; 0]);
     room.succeed("send note --home ana");
-    // That release kept no note of it.
-    fs::remove_dir_all(room.path("ana/fetched")).unwrap();
     disown_the_tower(&room);
     room.until("outbox --home ana", |told| ids(&told["fallen"]) == [&*item]);
+    // That release kept no note of it.
+    fs::remove_dir_all(room.path("ana/fetched")).unwrap();
+    assert_eq!(ids(&room.succeed("outbox --home ana")["fallen"]), [&*item]);
     room.run(&format!("outbox --home ana --remove {item}")).ok();
     assert_eq!(ids(&room.until("outbox --home ana", |told| told["unjudged"].is_null())["fallen"]), [""; 0]);
 }

@@ -2,7 +2,9 @@
 
 use std::fs::{self, File};
 use std::path::PathBuf;
+use std::time::Duration;
 
+use crate::browser::Running;
 use crate::common::eventually;
 use crate::{Newsroom, files_under, ids, noise};
 
@@ -143,6 +145,20 @@ fn a_fetch_does_not_wait_for_an_item_that_the_page_is_writing_to_its_folder() {
 
     let other = room.seal("--message other");
     room.tend_outbox();
+    let folder = room.path(&format!("edna-items/{other}"));
+    let mut fetch = eventually("a fetch has the other item", || {
+        let mut fetch =
+            Running::start(&mut room.network.command(&["desk", "fetch", "--home", "edna", "--out", "edna-items"]));
+        eventually("it fetches", || {
+            (folder.exists() || fetch.child.try_wait().unwrap().is_some()).then_some(()).ok_or(())
+        });
+        folder.exists().then_some(fetch).ok_or(())
+    });
+    std::thread::sleep(Duration::from_secs(12));
+    let has_ended = fetch.child.try_wait().unwrap().is_some();
+    fetch.child.kill().unwrap();
+    assert!(has_ended);
+
     let told = room.fetch("edna");
     assert_eq!((ids(&told["items"]), told["ok"] == true), (vec![large, other], true), "{told}");
 }

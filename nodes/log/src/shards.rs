@@ -20,6 +20,7 @@ const DIRECTORY_TIME: Duration = Duration::from_secs(20);
 const WITNESS_TIME: Duration = Duration::from_secs(10);
 /// Witnesses that are silent for so long may all have been replaced.
 const ASK_A_SHARD_AFTER: Duration = Duration::from_secs(1);
+const _: () = assert!(2 * ASK_A_SHARD_AFTER.as_millis() < WITNESS_TIME.as_millis());
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot find the log (is the directory up, and network.toml up to date?)")]

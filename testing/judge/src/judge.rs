@@ -34,6 +34,8 @@ pub struct Judge {
     trips: SentTrips,
     /// Read back as Proved, although she was told Unproved. The receipt that she was told of may be yet to come.
     overstated: IndexSet<TripId, RandomState>,
+    /// The directory was wiped or rolled back.
+    may_lose_snapshots: bool,
     reference: Reference,
     limits: IndexMap<Terms, Limits, RandomState>,
     /// By the numbers of a receipt's terms and of its round trip's facts.
@@ -52,6 +54,7 @@ impl Judge {
             blows: Blow::all(&world),
             trips: SentTrips::default(),
             overstated: IndexSet::default(),
+            may_lose_snapshots: false,
             reference: Reference::default(),
             limits: IndexMap::default(),
             compared: HashMap::default(),
@@ -63,6 +66,8 @@ impl Judge {
     /// just after a fault took hold, or just before it was lifted.
     pub fn applied(&mut self, at_us: i64, action: &Action) {
         self.freshness.apply(at_us, action);
+        self.may_lose_snapshots |=
+            matches!(action, Action::Wipe(Node::Directory(_)) | Action::Rollback(Node::Directory(_)));
     }
 
     /// Takes all the attempts at one offer in order, or its refusal. Offers may come in any order.
@@ -171,8 +176,11 @@ impl Judge {
     pub fn receipt_without_snapshot(&mut self, id: TripId) {
         self.summary.totals.whole_run.receipts_checked += 1;
         self.overstated.swap_remove(&id);
-        let told = self.trips.read_back(id, 0).and_then(|entry| entry.facts.saved);
-        if told.is_some_and(|told| told != Outcome::Unproved) {
+        let Some(entry) = self.trips.read_back(id, 0) else { return };
+        if entry.read_before && !self.may_lose_snapshots {
+            self.summary.faults.add(Fault::LoggedTwice, id);
+        }
+        if entry.facts.saved.is_some_and(|told| told != Outcome::Unproved) {
             self.summary.faults.add(Fault::ReceiptLost, id);
         }
     }

@@ -227,8 +227,9 @@ fn a_circuit_has_three_to_six_relays() {
 
 #[test]
 fn a_proved_receipt_may_give_way_to_one_without_its_snapshot_unless_she_was_told_proved() {
-    let faults = |told: Record, comes_again: bool| {
+    let faults = |told: Record, comes_again: bool, action: Action| {
         let mut judge = Judge::new(world());
+        judge.applied(SECOND, &action);
         judge.offer(&[trip(&told)]);
         judge.receipt(&receipt(&honest(0)));
         if comes_again {
@@ -237,9 +238,14 @@ fn a_proved_receipt_may_give_way_to_one_without_its_snapshot_unless_she_was_told
         let summary = judge.finish();
         [Fault::ReceiptLost, Fault::LoggedTwice].map(|fault| summary.found(fault))
     };
-    assert_eq!(faults(unproved(0), true), [0, 0]);
-    assert_eq!(faults(unproved(0), false), [1, 0]);
-    assert_eq!(faults(honest(0), true), [1, 0]);
+    let directory = Node::Directory(Which::All);
+    for lose in [Action::Rollback, Action::Wipe] {
+        assert_eq!(faults(unproved(0), true, lose(directory)), [0, 0]);
+        assert_eq!(faults(unproved(0), false, lose(directory)), [1, 0]);
+        assert_eq!(faults(honest(0), true, lose(directory)), [1, 0]);
+        assert_eq!(faults(unproved(0), true, lose(Node::Log(Which::All))), [0, 1]);
+    }
+    assert_eq!(faults(unproved(0), true, Action::Kill(directory)), [0, 1]);
 }
 
 #[test]

@@ -582,6 +582,7 @@ async fn known_issue_a_restore_deletes_a_pruned_receipt_beside_a_held_one_that_o
     orders.learn(&[Retained { holds: pruned.holds(), pruned: pruned.prunings(0), ..Retained::default() }]);
     carry_out(&mut copy, None, &orders, 0, Vec::new()).unwrap();
     assert!(clients_left(&copy).contains(&6));
+    assert!(copy.still_has(&orders.pruned[0].record).is_some());
     assert_eq!(clients_left(&copy), [6], "a known issue");
 }
 
