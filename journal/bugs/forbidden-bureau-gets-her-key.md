@@ -12,3 +12,5 @@ If she forbids every bureau that she knows, she still asks one of them, since no
 **Test.** `a_bureau_in_a_forbidden_country_is_dialled_only_if_she_knows_no_other`.
 
 **Cost.** While only forbidden bureaus are up, her receipts wait in her home.
+
+**Still open** if she forbids them all: `known_issue_no_bureau_is_dialled_if_she_forbids_all_that_she_knows`.

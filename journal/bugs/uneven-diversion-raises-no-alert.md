@@ -47,5 +47,6 @@ and `a_small_diversion_on_a_mobile_link_reaches_the_log_as_does_one_that_meets_a
 **Still open**, each with its expected failure there:
 
 - A delay that is spread over several links looks just like an overload. The options above are the attempts at it.
+- So does a small delay that varies by half.
 - A dead circuit over TCP must be reset, or her kernel would go on sending its payload. So it can get no looks.
 - In the one mobile miss that was traced after the mend, the times missed the limit by 7 to 12 ms, and some passed for jitter.

@@ -11,3 +11,5 @@
 **Test.** `status_names_a_cosigner_that_no_proof_can_lead_on`.
 
 **Cost.** One more call to each shard in `status`. Audits of the restore's day fail. Cosignatures of the new origin say nothing of the old one.
+
+**Still open.** Without that restore it never signs again: `known_issue_a_cosigner_is_led_on_from_records_that_release_0_7_pruned`.

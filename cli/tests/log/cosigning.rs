@@ -166,8 +166,8 @@ fn take_offers(listener: TcpListener, holds: &AtomicU64) {
         let offer = std::io::read_to_string(request.take(length.unwrap_or(0))).unwrap_or_default();
         let Some(new) = offer.split("\n\n").nth(1).and_then(|note| note.lines().nth(1)?.parse().ok()) else { continue };
         let held = holds.load(Relaxed);
-        let follows = offer.starts_with(&format!("old {held}\n"));
-        holds.store(if follows { new } else { held }, Relaxed);
+        let follows =
+            offer.starts_with(&format!("old {held}\n")) && holds.compare_exchange(held, new, Relaxed, Relaxed).is_ok();
         write!(line, "HTTP/1.1 {} -\r\nConnection: close\r\n\r\n{held}", if follows { 200 } else { 409 }).ok();
     }
 }
@@ -220,6 +220,22 @@ async fn a_cosigner_is_led_on_from_pruned_records_although_the_replica_that_offe
     room.rig.logs.remove(&(0, leader));
     prune_and_go_on(&room).await;
     await_later_offer(&holds).await;
+}
+
+/// No replica has the hashes of its tree's last tile, as after a prune by release 0.7.0.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_a_cosigner_is_led_on_from_records_that_release_0_7_pruned() {
+    let (room, holds) = with_an_offer_taken().await;
+    prune_and_go_on(&room).await;
+    await_later_offer(&holds).await;
+    let is_led_on = async || {
+        holds.store(1, Relaxed);
+        room.alibi("audit --home editor --story new", 1);
+        let is_stranded = room.alibi("status --home operator", 1).contains("[cosigner_stranded]");
+        (is_stranded || holds.load(Relaxed) > 1).then_some(!is_stranded)
+    };
+    assert!(eventually("an offer's outcome", is_led_on).await.unwrap(), "a known issue");
 }
 
 async fn await_later_offer(holds: &AtomicU64) {

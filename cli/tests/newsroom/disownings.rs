@@ -50,6 +50,16 @@ pub fn withdraw_the_disowning(room: &Newsroom) {
     room.run(&format!("admin disown tower --from {}", Day(Day::of(SystemTime::now()).0 + 2))).ok();
 }
 
+/// Returns the id of an item that an editor has, and whose receipts are all saved.
+fn hand_over_news(room: &Newsroom) -> String {
+    let item = room.seal("--message news");
+    room.tend_outbox();
+    room.fetch_all("edna");
+    assert_eq!(room.tend_outbox(), [""; 0]);
+    room.succeed("send note --home ana");
+    item
+}
+
 fn disown_the_tower(room: &Newsroom) {
     room.run("admin resurvey paris").ok();
     room.run("admin disown tower --from 2020-01-01").ok();
@@ -128,11 +138,7 @@ fn a_sender_learns_of_a_disowning_and_of_its_correction_after_an_editor_has_her_
 #[test]
 fn a_sender_learns_that_her_own_bureau_is_disowned() {
     let room = crate::bureaus::with_lyon();
-    let item = room.seal("--message news");
-    room.tend_outbox();
-    room.fetch_all("edna");
-    assert_eq!(room.tend_outbox(), [""; 0]);
-    room.succeed("send note --home ana");
+    let item = hand_over_news(&room);
     room.run("admin disown paris --from 2020-01-01").ok();
     room.until("outbox --home ana", |told| ids(&told["fallen"]) == [&*item]);
 }
@@ -169,11 +175,7 @@ fn the_outboxs_json_does_not_pass_a_disowned_item_whose_shard_is_down() {
 fn a_sender_learns_of_the_disowning_of_an_item_that_left_her_outbox_under_release_0_7() {
     let mut room = Newsroom::start();
     rest_on_the_tower(&mut room);
-    let item = room.seal("--message news");
-    room.tend_outbox();
-    room.fetch_all("edna");
-    assert_eq!(room.tend_outbox(), [""; 0]);
-    room.succeed("send note --home ana");
+    let item = hand_over_news(&room);
     disown_the_tower(&room);
     room.until("outbox --home ana", |told| ids(&told["fallen"]) == [&*item]);
     // That release kept no note of it.
@@ -181,6 +183,31 @@ fn a_sender_learns_of_the_disowning_of_an_item_that_left_her_outbox_under_releas
     assert_eq!(ids(&room.succeed("outbox --home ana")["fallen"]), [&*item]);
     room.run(&format!("outbox --home ana --remove {item}")).ok();
     assert_eq!(ids(&room.until("outbox --home ana", |told| told["unjudged"].is_null())["fallen"]), [""; 0]);
+}
+
+/// The question would cross what she now forbids, so only `unjudged` says that it was not asked.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_sender_learns_of_a_disowning_although_her_policy_can_no_longer_be_proved() {
+    let mut room = Newsroom::start();
+    rest_on_the_tower(&mut room);
+    let item = hand_over_news(&room);
+    room.run("settings --home ana --never FR").ok();
+    disown_the_tower(&room);
+    let told = room.until("outbox --home ana", |told| !told["unjudged"].is_null() || !told["fallen"][0].is_null());
+    assert_eq!(ids(&told["fallen"]), [item], "a known issue: {told}");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_item_that_an_editor_has_leaves_the_outbox_although_she_has_since_forbidden_its_bureau() {
+    let room = Newsroom::start();
+    room.seal("--message news");
+    room.tend_outbox();
+    room.fetch_all("edna");
+    room.run("settings --home ana --never FR").ok();
+    let told = room.until("outbox --home ana", |told| told["items"].is_array());
+    assert_eq!(ids(&told["items"]), [""; 0], "a known issue: {told}");
 }
 
 #[test]

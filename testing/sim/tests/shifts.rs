@@ -151,6 +151,13 @@ fn known_issue_so_does_one_that_is_spread_over_several_links() {
     (0..3).for_each(|seed| assert_all_shift(&delayed(seed, (0..16).map(Node::Relay), 240.0..260.0)));
 }
 
+/// Its times differ as an overload's do.
+#[test]
+#[should_panic(expected = "no shift")]
+fn known_issue_so_does_a_small_one_that_varies_by_half() {
+    (0..200).for_each(|seed| assert_all_shift(&delayed(seed, [Node::Endpoint(0)].into_iter(), 100.0..150.0)));
+}
+
 /// A circuit over TCP that is taken for dead must be reset, and so gets no looks.
 #[test]
 #[should_panic(expected = "no shift")]

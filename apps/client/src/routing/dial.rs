@@ -546,22 +546,36 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_bureau_in_a_forbidden_country_is_dialled_only_if_she_knows_no_other() {
-        let policy = &Policy::new(["KE".parse().unwrap()], false);
-        let [paris, nairobi] = [(1, "48.85,2.35"), (2, "-1.29,36.82")].map(|(number, place)| Bureau {
+    fn paris_and_nairobi() -> [Bureau; 2] {
+        [(1, "48.85,2.35"), (2, "-1.29,36.82")].map(|(number, place)| Bureau {
             name: place.into(),
             peer: Peer { key: PublicKey([number; 32]), address: ([192, 0, 2, number], 7400).into() },
             place: Disc::new(place.parse().unwrap(), 0),
-        });
-        let (both, keys) = ([paris.clone(), nairobi.clone()], [paris.peer.key, nairobi.peer.key]);
-        for (known, bureaus, only) in
-            [(&both[..], &keys[..1], &paris), (&both, &keys, &paris), (&both[1..], &[], &nairobi)]
+        })
+    }
+
+    fn dialled_avoiding_kenya(known: &[Bureau], bureaus: &[PublicKey]) -> Vec<Option<Bureau>> {
+        let policy = &Policy::new(["KE".parse().unwrap()], false);
+        let contacts = Contacts { bureaus: known.to_vec(), ..Contacts::naming([].iter()) };
+        let dialer = Dialer::new(contacts.into(), None, None, STAGGER);
+        let call = Call { from: None, policy, bureaus, ipv6_only: false, suspects: None, newest_used: 0 };
+        (1..20).map(|attempts| dialer.destination(&call, attempts).cloned()).collect()
+    }
+
+    #[test]
+    fn a_bureau_in_a_forbidden_country_is_dialled_only_if_she_knows_no_other() {
+        let both @ [paris, nairobi] = &paris_and_nairobi();
+        let keys = [paris.peer.key, nairobi.peer.key];
+        for (known, bureaus, only) in [(&both[..], &keys[..1], paris), (both, &keys, paris), (&both[1..], &[], nairobi)]
         {
-            let contacts = Contacts { bureaus: known.to_vec(), ..Contacts::naming([].iter()) };
-            let dialer = Dialer::new(contacts.into(), None, None, STAGGER);
-            let call = Call { from: None, policy, bureaus, ipv6_only: false, suspects: None, newest_used: 0 };
-            (1..20).for_each(|attempts| assert_eq!(dialer.destination(&call, attempts), Some(only)));
+            dialled_avoiding_kenya(known, bureaus).iter().for_each(|it| assert_eq!(it.as_ref(), Some(only)));
         }
+    }
+
+    /// Nobody else can give her contacts that name a newer one.
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_no_bureau_is_dialled_if_she_forbids_all_that_she_knows() {
+        assert!(dialled_avoiding_kenya(&paris_and_nairobi()[1..], &[]).iter().all(Option::is_none), "a known issue");
     }
 }
