@@ -16,4 +16,6 @@ A later independent test of 0.7.0's clients found it.
 This costs some false failures: under a policy with an alliance or an area, an attempt by 0.7.0 at the same file counts even if its policy or story was truly another.
 Trying likely spellings and orders was dropped on paper, since an alliance's name is free text.
 
+**Several tags.** A review of that mend found that each tag's count overwrote the one before, so `send-file` could exit 0 after an Unproved attempt. The counts are now added. The test is `the_attempts_under_every_earlier_tag_count`.
+
 **Left.** Such an attempt is not found if the file had another name, or her home or this inbox has no record of it. Nothing then ties its tag to the file. To count every old tag would fail all her files for one Unproved round trip.

@@ -11,6 +11,7 @@ mod keys;
 mod programs;
 mod proxy;
 mod strangers;
+mod tags;
 
 use std::fs::{self, File};
 use std::path::PathBuf;

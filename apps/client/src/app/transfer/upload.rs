@@ -226,7 +226,7 @@ impl Upload {
                     }
                 }
             };
-            released = timeout(LOG_PATIENCE, ask).await.ok()??;
+            released = released.and(timeout(LOG_PATIENCE, ask).await.ok()??);
             released.is_partial |= kept.lacks_an_attempt;
         }
         // This comes last, since it answers only for the round trips before it.
