@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Read;
+use std::path::PathBuf;
 
 use alibi_base::Home;
 use alibi_client::Reporter;
@@ -108,23 +109,40 @@ fn a_large_reply_holds_back_no_short_one_at_another_bureau() {
     assert!(short.modified().unwrap() < large.modified().unwrap());
 }
 
-#[test]
-fn a_long_download_gives_way_to_a_short_reply_that_has_come_at_another_bureau() {
-    let room = crate::bureaus::with_lyon();
-    let far = room.seal("--message news --bureau lyon");
-    leave_a_large_reply(&room);
-    let has = |ending: &str| {
-        files_under(&room.path("ana/mailbox")).into_iter().find(|it| it.extension() == Some(ending.as_ref())).ok_or(())
-    };
-    let lossy = Link::start();
-    let _fetching = Running::start(lossy.attach(&mut room.network.command(&["replies", "--home", "ana"])));
-    eventually("the download begins", || has("partial"));
+fn in_her_mailbox(room: &Newsroom, ending: &str) -> Result<PathBuf, ()> {
+    files_under(&room.path("ana/mailbox")).into_iter().find(|it| it.extension() == Some(ending.as_ref())).ok_or(())
+}
+
+/// Starts `replies`, and holds its download of a large reply until that is due to give way.
+fn hold_a_download(room: &mut Newsroom, link: &Link, meanwhile: impl FnOnce(&mut Newsroom)) -> Running {
+    leave_a_large_reply(room);
+    let mut replies = room.network.command(&["replies", "--home", "ana"]);
+    let fetching = Running::start(link.attach(&mut replies).stderr(fs::File::create(room.path("said")).unwrap()));
+    eventually("the download begins", || in_her_mailbox(room, "partial"));
     room.network.signal("inbox", Signal::STOP);
-    room.reply(&far, "urgent");
+    meanwhile(room);
     // A download gives way once it has lasted for so long.
     std::thread::sleep(std::time::Duration::from_secs(30));
     room.network.signal("inbox", Signal::CONT);
-    assert!(eventually("a reply comes", || has("sealed")).metadata().unwrap().len() < 1_000_000);
+    fetching
+}
+
+#[test]
+fn a_long_download_gives_way_to_a_short_reply_that_has_come_at_another_bureau() {
+    let (mut room, lossy) = (crate::bureaus::with_lyon(), Link::start());
+    let far = room.seal("--message news --bureau lyon");
+    let _fetching = hold_a_download(&mut room, &lossy, |room| room.reply(&far, "urgent"));
+    assert!(eventually("a reply comes", || in_her_mailbox(&room, "sealed")).metadata().unwrap().len() < 1_000_000);
+}
+
+#[test]
+fn a_bureau_that_fails_while_a_download_gives_way_to_it_fails_the_command() {
+    let (mut room, link) = (crate::bureaus::with_lyon(), Link::start());
+    room.seal("--message news --bureau lyon");
+    let mut fetching = hold_a_download(&mut room, &link, |room| room.network.kill("lyon"));
+    let (code, said) = (fetching.child.wait().unwrap().code(), fs::read_to_string(room.path("said")).unwrap());
+    assert!(code != Some(0) && said.contains("cannot ask the bureau lyon again"), "{code:?}: {said}");
+    assert!(in_her_mailbox(&room, "sealed").is_ok(), "the download did not go on: {said}");
 }
 
 #[test]

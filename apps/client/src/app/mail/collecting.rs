@@ -279,7 +279,10 @@ impl Mailbox<'_> {
             for other in Vec::from_iter(collected.answered.extract_if(.., |other| *other != name)) {
                 anyhow::ensure!(!is_spent(line, profile.stop_after), Spent);
                 let profile = Profile { bureaus: Bureaus::one(&other), ..profile.clone() };
-                Box::pin(self.collect_by(profile, Errand::FetchShort, collected, host)).await.ok();
+                if let Err(why) = Box::pin(self.keep_collecting(profile, Errand::FetchShort, collected, host)).await {
+                    anyhow::ensure!(!why.is::<Interrupted>(), Interrupted);
+                    collected.troubles.push(why.context(format!("cannot ask the bureau {other} again")));
+                }
                 anyhow::ensure!(!collected.has_stopped, Spent);
             }
         }
