@@ -86,6 +86,16 @@ fn a_delay_that_is_longer_than_a_circuit_waits_for_its_cues_reaches_the_log() {
     }
 }
 
+/// A look is given up sooner, so the circuit passes for a silent one.
+#[test]
+#[should_panic(expected = "no shift")]
+fn known_issue_so_does_a_steady_one_of_six_seconds() {
+    let mut world = world(0, 80.0, LastMile::default(), &[600.0]);
+    let delay = |(at_s, ms)| Event { at_s, action: Action::Delay { node: Node::Endpoint(0), ms } };
+    world.events = [(15.0, 6_000.0), (55.0, 0.0)].map(delay).into();
+    assert_all_shift(&world);
+}
+
 #[test]
 fn so_does_one_for_which_the_circuit_is_taken_for_dead() {
     for seed in 0..3 {
