@@ -1,5 +1,7 @@
 //! Getting each item's certificate from the log.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -8,7 +10,7 @@ use alibi_log::calls::{Latest, Refusal};
 use alibi_log::{Locate, Shards, Vouch};
 use alibi_records::Network;
 use alibi_records::footing::Footing;
-use alibi_records::receipts::{Attempts, Checkpoint, ItemMark};
+use alibi_records::receipts::{Attempts, Checkpoint, ItemMark, MOST_ATTEMPTS, SessionId};
 use alibi_records::word::Word;
 use alibi_verify::{Certificate, Listing};
 use anyhow::{Context, ensure};
@@ -16,6 +18,7 @@ use futures_util::future::join_all;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::bureau::Bureau;
 use crate::folder::Folder;
 use crate::memory::Memory;
 
@@ -55,8 +58,8 @@ impl<'a> Certifier<'a> {
 
     /// Writes the certificate in an item's folder, unless one is there that no later one would better.
     ///
-    /// `None` if the log has no word on the item, or the editor has removed its list of files.
-    pub async fn certify(&self, folder: &Folder) -> anyhow::Result<Option<Word>> {
+    /// `None` if the log has no word on the item, or the editor has removed its list of files. The `holders` have or had the item.
+    pub async fn certify(&self, folder: &Folder, holders: &[Arc<Bureau>]) -> anyhow::Result<Option<Word>> {
         let (path, kept) = (folder.path.join(Certificate::FILE), folder.certificate());
         let mut word = kept.as_ref().and_then(|certificate| word_of(certificate, folder));
         // It is still evidence of the attempts that it counts, which the log may since have pruned.
@@ -79,8 +82,9 @@ impl<'a> Certifier<'a> {
         let patience = if word.is_none() { self.closed_by } else { Instant::now() };
         while !word.as_ref().is_some_and(is_final)
             && let Ok(listing) = Listing::read(&folder.path)
+            && let known = self.known_attempts(&listing, holders).await?
             && let Some((certificate, newer)) =
-                self.ask(listing, folder).await.inspect_err(|_| self.has_failed.store(true, Relaxed))?
+                self.ask(listing, known, folder).await.inspect_err(|_| self.has_failed.store(true, Relaxed))?
         {
             let fuller = word.as_ref().filter(|word| shows_more(word, &newer));
             if fuller.is_some_and(|word| !shows_more(&newer, word)) {
@@ -97,10 +101,26 @@ impl<'a> Certifier<'a> {
         Ok(word)
     }
 
-    async fn ask(&self, listing: Listing, folder: &Folder) -> anyhow::Result<Option<(Certificate, Word)>> {
+    /// Those that she has seen in the log, and those that may have brought the item's bytes to an inbox.
+    async fn known_attempts(&self, listing: &Listing, holders: &[Arc<Bureau>]) -> anyhow::Result<Vec<SessionId>> {
+        let item = ItemMark::new(&listing.statement.sender, listing.statement.item);
+        let mut known = BTreeSet::from_iter(self.memory.attempts_at(item));
+        for bureau in holders {
+            known.extend(
+                bureau.attempts_at(item).await.with_context(|| format!("cannot ask the bureau {}", bureau.name))?,
+            );
+        }
+        Ok(known.into_iter().take(MOST_ATTEMPTS).collect())
+    }
+
+    async fn ask(
+        &self,
+        listing: Listing,
+        known: Vec<SessionId>,
+        folder: &Folder,
+    ) -> anyhow::Result<Option<(Certificate, Word)>> {
         ensure!(!self.has_failed.load(Relaxed), "the log did not answer for another item");
-        let (client, item) = (listing.statement.sender, listing.statement.item);
-        let call = Vouch { client, item, known: self.memory.attempts_at(ItemMark::new(&client, item)) };
+        let call = Vouch { client: listing.statement.sender, item: listing.statement.item, known };
         let signed = match timeout(ANSWER_TIME, self.shards.vouch(call)).await.ok().context("the log did not answer")? {
             // Its sender gave its sessions another story.
             Err(why) if why.is::<Refusal>() => None,

@@ -140,7 +140,7 @@ impl Desk {
         wanted.extend(only_here.map(|id| (id, Copies::new())));
         wanted.iter_mut().for_each(|(_, copies)| copies.retain(|(_, held)| !memory.others.contains(&held.file)));
         wanted.sort_by_key(|(_, copies)| copies.first().map(|(_, held)| held.size));
-        let certifier = &Certifier::new(shards, &self.network, &memory);
+        let (certifier, delivered) = (&Certifier::new(shards, &self.network, &memory), &memory.delivered);
         let takes = wanted.into_iter().map(|(id, copies)| async move {
             let (taken, folder) = (taker.take(id, &copies).await.ok_or(id)?, Folder::new(self, out, id));
             let before = folder.certificate();
@@ -148,8 +148,11 @@ impl Desk {
             if !taker.has(id) {
                 return Ok((id, confirmed, before, Ok(None), taken, folder));
             }
+            let delivered = delivered.get(&id).map(|it| &it.bureau);
+            let names = BTreeSet::from_iter(copies.iter().map(|(bureau, _)| &bureau.name).chain(delivered));
+            let holders = Vec::from_iter(bureaus.iter().filter(|it| names.contains(&it.name)).cloned());
             let word = match taker.turn(id).await {
-                Ok(_turn) => certifier.certify(&folder).await,
+                Ok(_turn) => certifier.certify(&folder, &holders).await,
                 Err(why) => Err(why),
             };
             Ok::<_, ItemId>((id, confirmed, before, word, taken, folder))

@@ -13,7 +13,7 @@ use alibi_records::receipts::tree::TreeHead;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::Value;
 
-use crate::common::gate::Gate;
+use crate::common::gate::{Gate, await_noted};
 use crate::common::{LOG_PORTS, WITNESS};
 use crate::{Newsroom, noise};
 
@@ -126,6 +126,7 @@ fn resumed_after_a_loss(is_record_kept: bool) -> (Newsroom, String, Value) {
     let item = room.seal("film");
     room.network.spawn("outbox", &["outbox", "--home", "ana"]);
     gate.pass(3);
+    ["site/a", "site/b"].iter().for_each(|store| await_noted(&room.path(store), 1));
     room.network.kill("outbox");
     // The endpoint or her next command would bring the log any receipt that was still unsaved.
     room.network.kill("endpoint-7400");
@@ -155,9 +156,9 @@ fn resumed_after_a_loss(is_record_kept: bool) -> (Newsroom, String, Value) {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_item_is_not_proved_if_her_home_has_forgotten_its_first_attempt_too() {
-    assert!(resumed_after_a_loss(false).2["content"] != "proved", "a known issue");
+fn an_item_is_not_proved_if_her_home_has_forgotten_its_first_attempt_too() {
+    let facts = resumed_after_a_loss(false).2;
+    assert!(facts["content"] == "not_known" && facts["attempts"]["lost"] == 1, "{facts}");
 }
 
 #[test]

@@ -11,6 +11,7 @@ use alibi_protocol::upload::{Manifest, measure};
 use serde_json::Value;
 
 use crate::bureaus::add_endpoint;
+use crate::common::gate::await_noted;
 use crate::common::{ANCHORS, Network, WITNESS, eventually, own_ip};
 use crate::files::Bureau;
 use crate::{REPORTER, Running, audit};
@@ -188,6 +189,7 @@ fn an_attempt_that_the_log_has_lost_counts_while_anyone_remembers_it_and_against
     network.run(&["admin", "backup", "backup"]).ok();
     ["witnessed", "at-home"].iter().for_each(|file| send_and_take(network, file));
     send(network, REPORTER, "in-the-inbox", &[]);
+    await_noted(&network.path("inbox"), 4);
 
     restore_log(network);
     assert_eq!(has_a_gap(send(network, "old", "witnessed", &[]))["lost"], 1);
@@ -200,7 +202,7 @@ fn an_attempt_that_the_log_has_lost_counts_while_anyone_remembers_it_and_against
     await_service(network);
     assert_eq!(send(network, "older", "logged", &[]).1["earlier"]["sessions"], 1);
     assert_eq!(has_a_gap(send(network, REPORTER, "at-home", &[]))["lost"], 1);
-    assert_eq!(has_a_gap(send(network, "older", "in-the-inbox", &[]))["sessions"], 0);
+    assert_eq!(has_a_gap(send(network, "older", "in-the-inbox", &[]))["lost"], 1);
     let newer = send(network, REPORTER, "newer", &[]);
     assert!(!newer.1["earlier"]["founded"].is_null(), "{newer:?}");
     is_a_first_attempt(newer);
@@ -314,16 +316,16 @@ fn an_attempt_counts_however_its_policy_was_typed_and_under_the_tag_that_a_relea
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_attempt_counts_although_her_home_the_log_and_the_witness_have_all_lost_it() {
+fn an_attempt_counts_although_her_home_the_log_and_the_witness_have_all_lost_it() {
     let mut bureau = Bureau::start();
     let network = &mut bureau.network;
     write_files(network, &["note"]);
     copy_home(network, REPORTER, "old");
     network.run(&["admin", "backup", "backup"]).ok();
     send(network, REPORTER, "note", &[]);
+    await_noted(&network.path("inbox"), 1);
 
     restore_log(network);
     blank_witness(network);
-    assert_eq!(send(network, "old", "note", &[]).1["earlier"]["sessions"], 1, "a known issue");
+    assert_eq!(send(network, "old", "note", &[]).1["earlier"]["sessions"], 1);
 }

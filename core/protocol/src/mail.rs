@@ -8,6 +8,7 @@ use std::fmt;
 use std::io;
 
 use alibi_base::{BadInput, Hash, PublicKey, codec};
+pub use alibi_records::receipts::{Attempt, ItemMark, MOST_ATTEMPTS, SessionId};
 use alibi_records::receipts::{ItemTag, story_key};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -181,6 +182,10 @@ pub enum Ask {
         file: UploadId,
         offset: u64,
     },
+    /// For the endpoint alone: the log has saved a record of this session.
+    NoteAttempt(Attempt),
+    /// For editors: the sessions that were noted so.
+    Attempts(ItemMark),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -194,6 +199,9 @@ pub enum Answer {
     /// The parcel is in a majority of the stores, at this path.
     Stored(String),
     Failed(Failure),
+    /// The attempt is in a majority of the stores.
+    Noted,
+    Attempts(Vec<SessionId>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -218,7 +226,7 @@ pub enum Failure {
 
 impl Ask {
     pub fn is_for_reporters(&self) -> bool {
-        !matches!(self, Self::List(Search::Stories(_)) | Self::Put { .. } | Self::ReadItem { .. })
+        matches!(self, Self::List(Search::Items(_) | Search::Mailbox(_)) | Self::Read { .. } | Self::Inspect(_))
     }
 
     /// `None` is every story. The inbox checks that an item is of the story which the ask names.
@@ -229,6 +237,9 @@ impl Ask {
             Self::List(Search::Stories(asked)) => asked.as_ref().map_or(given.is_none(), |it| it.iter().all(edits)),
             Self::Put { story, label, .. } => label.kind != Kind::Item && edits(story),
             Self::ReadItem { story, .. } => edits(story),
+            Self::NoteAttempt(_) => false,
+            // As at the witnesses, it takes the item's mark.
+            Self::Attempts(_) => true,
             Self::List(Search::Items(_) | Search::Mailbox(_)) | Self::Read { .. } | Self::Inspect(_) => true,
         }
     }
@@ -299,12 +310,12 @@ mod tests {
             put(Kind::Reply, "mine"),
             put(Kind::Fetched, "mine"),
             read("mine"),
+            Ask::NoteAttempt((ItemMark([4; 16]), SessionId([5; 16]))),
         ];
         let asks = [&hers[..], &others].concat();
         assert!(asks.iter().all(|ask| ask.is_for_editor_of(Some(&given)) == hers.contains(ask)));
-        assert!(
-            asks.iter().all(|ask| ask.is_for_editor_of(None)) && !put(Kind::Item, "harbour").is_for_editor_of(None)
-        );
+        assert!(asks.iter().all(|ask| ask.is_for_editor_of(None) != matches!(ask, Ask::NoteAttempt(_))));
+        assert!(!put(Kind::Item, "harbour").is_for_editor_of(None));
         assert!(!asks.iter().any(Ask::is_for_reporters));
     }
 }

@@ -10,7 +10,7 @@ use alibi_net::clock;
 use alibi_onion::watch::Pulse;
 use alibi_planner::Planners;
 use alibi_protocol::{Down, Vouched, advice};
-use alibi_records::receipts::NotSaved;
+use alibi_records::receipts::{Body, ItemMark, NotSaved};
 use alibi_records::registration::Registrar;
 use alibi_records::{Confirmation, DirectoryReplica};
 use alibi_rpc::Node;
@@ -36,6 +36,7 @@ pub struct Backend {
     pub streams: Streams,
     pub stored: Arc<crate::stored::Stored>,
     pub inboxes: crate::inboxes::Trials,
+    pub attempt_notes: Option<crate::attempts::AttemptNotes>,
     pub senders: Senders,
     pub failed_setups: Mutex<crate::flood::FailedSetups>,
     pub pulse: Arc<Mutex<Pulse>>,
@@ -84,7 +85,10 @@ impl Backend {
                 let (saved, lacks_witnesses) = self.ailments.watching(tried).await;
                 Down::LogTried(saved.and(if lacks_witnesses { Err(NotSaved::Unwitnessed) } else { Ok(()) }))
             }
-            Question::Attempts(question, known, trips) => {
+            Question::Attempts(question, mut known, trips) => {
+                if let Some(notes) = &self.attempt_notes {
+                    known.extend(notes.recall(ItemMark::new(&question.client, question.item)).await);
+                }
                 Down::Attempts(self.ailments.watching(self.log.attempts(question, &known, trips)).await?)
             }
             Question::TryInbox(service) => {
@@ -97,8 +101,13 @@ impl Backend {
             }
             Question::Save { context, run, patience } => {
                 let (id, began) = (run.id(), Instant::now());
+                let may_send = matches!(run.body, Body::Open { .. } | Body::Claims(_));
+                let attempt = context.session.attempt().filter(|_| may_send);
                 let saved = self.ailments.watching(self.log.submit_with(patience, context, run)).await;
                 self.saving_time.record(began.elapsed());
+                if let (Ok(_), Some(notes), Some(attempt)) = (&saved, &self.attempt_notes, attempt) {
+                    notes.note(attempt);
+                }
                 saved.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)
             }
         })

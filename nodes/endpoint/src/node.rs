@@ -72,6 +72,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             streams: Streams::new(Handle::current()),
             inboxes: crate::inboxes::Trials::new(&config.services, stored.clone()),
             stored,
+            attempt_notes: crate::attempts::AttemptNotes::start(&config.services),
             senders: Default::default(),
             failed_setups: Default::default(),
             pulse: Arc::new(Pulse::new(keys.clone()).into()),

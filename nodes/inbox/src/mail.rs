@@ -30,6 +30,12 @@ impl Store {
                 self.parcels.read(file, offset, |it| it.shelf == story).map(Answer::Bytes)
             }
             Ask::Inspect(file) => self.parcels.inspect(file).map(|()| Answer::Inspected),
+            Ask::NoteAttempt(attempt) => self
+                .stores
+                .note_attempt(attempt)
+                .map(|()| Answer::Noted)
+                .map_err(|why| Failure::Refused(why.to_string())),
+            Ask::Attempts(item) => self.stores.attempts_at(item).map(Answer::Attempts).or(Err(Failure::StoresUnread)),
             Ask::Put { story, label, size, sha256, offset, bytes } => {
                 // Release 0.7.0 stored replies under their bare labels.
                 let names = [label.name_under(story), label.to_string()].map(|name| Manifest { name, size, sha256 });

@@ -5,6 +5,7 @@
 
 mod adopt;
 mod aliases;
+mod attempts;
 pub mod backup;
 mod bucket;
 mod calls;

@@ -1,0 +1,14 @@
+use alibi_protocol::mail::{ItemMark, SessionId};
+
+use super::{Disk, Site, open};
+
+#[test]
+fn an_attempt_is_noted_only_in_a_mounted_majority_and_outlasts_a_store() {
+    let (site, item, session) = (Site::new(3), ItemMark([1; 16]), SessionId([2; 16]));
+    let blank = [Disk::default(), Disk::default()];
+    assert!(open(site.disks[..1].iter().chain(&blank)).note_attempt((item, session)).is_err());
+    site.inbox.note_attempt((item, session)).unwrap();
+    let rest = open(&site.disks[1..]);
+    assert_eq!(rest.attempts_at(item).unwrap(), [session]);
+    assert_eq!(rest.attempts_at(ItemMark([3; 16])).unwrap(), []);
+}
