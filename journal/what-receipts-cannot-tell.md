@@ -25,7 +25,7 @@ A third form, after a `send` by the app, is [mended](bugs/restart-fails-confirme
 
 ## An attempt that nobody has on record
 
-If her home, the log and the witnesses have all lost an attempt, every disk is as it would be had she never made it. The same holds for an attempt by 0.6.0 that her home and the inbox have lost, since its sessions named no file.
+If her home, the log, the witnesses and [the inbox](bugs/certificate-passes-after-founding.md) have all lost an attempt, every disk is as it would be had she never made it. The same holds for an attempt by 0.6.0 that her home and the inbox have lost, since its sessions named no file.
 Exit 1 for those is exit 1 for every first upload. What can be known is said: `send-file` and `verify` name the day on which the witnesses were founded anew, and an item with an attempt by that day has content that is not known.
 
 ## An attempt by 0.7.0 under another spelling

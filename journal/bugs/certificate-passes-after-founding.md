@@ -12,10 +12,23 @@
 
 **Cost.** After `found-witnesses`, a sender on 0.7.0 gets no Proved certificate. A resumed attempt's nonce has 48 random bits, which need only keep apart the attempts that follow the same one.
 
-**Left.** If her home has forgotten the attempt too, or she is on 0.7.0 and the witnesses went back unseen, nothing names it. These were weighed, and not built:
+## If her home has forgotten it too
 
-| Option | Why not |
+Then nothing named the attempt, and `send-file` exited 0 as well. Nor did anything if she was on 0.7.0 and the witnesses went back unseen.
+
+**Fix.** The inbox, which has the bytes, remembers the attempts. Once the log has saved a session's opening or a receipt, the endpoint has a majority of the stores note the session, and tries until they have.
+The desk adds the notes of the item's bureaus to the attempts that it asks the log to count, and the endpoint does so for a sender. The sender has no part in it, so it holds for 0.7.0's too.
+Only saved sessions are noted, so while nothing is lost the inbox names none that the witnesses lack, and no verdict changes. A new store, a backup and a restore get the notes.
+
+**Test.** `an_item_is_not_proved_if_her_home_has_forgotten_its_first_attempt_too`, `an_attempt_counts_although_her_home_the_log_and_the_witness_have_all_lost_it`, and those in `nodes/inbox/src/stores/tests/attempts.rs`.
+
+**Cost.** A certificate waits for its bureau's inbox. Each store keeps an empty file for each attempt, even after `inbox remove`. Whoever has both a store and the log's records can tell whose those are.
+
+**Left.** An attempt that no inbox noted: the bureau ran 0.7.0, or the endpoint ended before the note was written. A sender's count goes on without an inbox that is silent for 3 s, since her file may have gone to another service. Only the bureau in use is asked, and an audit asks none.
+
+| Option not built | Why |
 |---|---|
 | Compare the receipts with the item's size | Receipts hold no sizes. A round trip carries from one cell to 32 kB, so most losses would pass. |
 | Have her sign, at the end, that the log's count explains the inbox's bytes | An item would never be Proved if the witnesses were silent just then, or if 0.7.0 sent it. |
-| Have the inbox keep the sessions that brought each item | It would close the rest. It changes the stores' format, and the calls between endpoint, inbox and desk. |
+| Make each note a parcel, which the roll would guard | Editors would find empty files among their items, and 0.7.0 cannot read a list with a new kind of parcel. |
+| Hold each upload until its note is written | A stream does not name its session, and an endpoint that takes one over may learn of it only from its first receipt. |

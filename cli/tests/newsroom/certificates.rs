@@ -116,8 +116,11 @@ fn a_later_attempt_reopens_a_certificate() {
     assert!(verified.out.contains(&format!("Attempts   {again} by")), "{verified:?}");
 }
 
+const NOTES: [&str; 3] = ["site/a/attempts", "site/b/attempts", "site/c/attempts"];
+
 /// An item whose first attempt the log and the witnesses have lost, and its facts once the rest has its receipts.
-fn resumed_after_a_loss(is_record_kept: bool) -> (Newsroom, String, Value) {
+/// These folders are lost too.
+fn resumed_after_a_loss(lost: &[&str]) -> (Newsroom, String, Value) {
     let mut room = Newsroom::start();
     let listed = room.move_inbox();
     let gate = Gate::start(&listed, room.inbox.clone());
@@ -126,16 +129,14 @@ fn resumed_after_a_loss(is_record_kept: bool) -> (Newsroom, String, Value) {
     let item = room.seal("film");
     room.network.spawn("outbox", &["outbox", "--home", "ana"]);
     gate.pass(3);
-    ["site/a", "site/b"].iter().for_each(|store| await_noted(&room.path(store), 1));
+    ["site/a", "site/b", "site/c"].iter().for_each(|store| await_noted(&room.path(store), 1));
     room.network.kill("outbox");
     // The endpoint or her next command would bring the log any receipt that was still unsaved.
     room.network.kill("endpoint-7400");
     for file in crate::files_under(&room.path("ana/data")) {
         file.extension().filter(|it| *it == "commits").into_iter().for_each(|_| fs::remove_file(&file).unwrap());
     }
-    if !is_record_kept {
-        fs::remove_dir_all(room.path("ana/uploads")).unwrap();
-    }
+    lost.iter().for_each(|folder| fs::remove_dir_all(room.path(folder)).unwrap());
     LOG_PORTS.iter().for_each(|port| room.network.kill(&format!("log-{port}")));
     room.network.kill(WITNESS);
     let witness = Home::new(room.network.home_of(WITNESS));
@@ -155,15 +156,23 @@ fn resumed_after_a_loss(is_record_kept: bool) -> (Newsroom, String, Value) {
     (room, item, fetched["items"][0]["facts"].clone())
 }
 
+/// An inbox of 0.7.0 took no notes.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_item_is_not_proved_if_no_inbox_noted_the_attempt_that_all_others_have_forgotten() {
+    let facts = resumed_after_a_loss(&[&NOTES[..], &["ana/uploads"]].concat()).2;
+    assert!(facts["content"] != "proved", "a known issue");
+}
+
 #[test]
 fn an_item_is_not_proved_if_her_home_has_forgotten_its_first_attempt_too() {
-    let facts = resumed_after_a_loss(false).2;
+    let facts = resumed_after_a_loss(&["ana/uploads"]).2;
     assert!(facts["content"] == "not_known" && facts["attempts"]["lost"] == 1, "{facts}");
 }
 
 #[test]
 fn an_item_is_not_proved_if_the_log_and_the_witnesses_have_forgotten_the_attempt_that_began_it() {
-    let (room, item, facts) = resumed_after_a_loss(true);
+    let (room, item, facts) = resumed_after_a_loss(&NOTES);
     assert!(facts["content"] == "not_known" && facts["attempts"]["lost"] == 1, "{facts}");
     room.run(&format!("verify edna-items/{item}/certificate.json --network edna/network.toml")).fails(1, "NOT KNOWN");
 }

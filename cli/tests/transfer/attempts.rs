@@ -282,8 +282,8 @@ fn an_attempt_in_a_shard_that_the_directory_has_forgotten_is_not_taken_for_none(
 }
 
 /// The earlier attempts that are found by one under 0.7.0's tag, by one under another spelling, by one under the first,
-/// and by one under the other spelling and another name.
-fn attempts_under_two_spellings() -> [u64; 4] {
+/// and by one under the other spelling and another name. The second has this name.
+fn attempts_under_two_spellings(second: &str) -> [u64; 4] {
     let bureau = Bureau::start();
     let network = &bureau.network;
     write_files(network, &["note"]);
@@ -306,13 +306,19 @@ fn attempts_under_two_spellings() -> [u64; 4] {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     fs::copy(network.path("note"), network.path("renamed")).unwrap();
     let attempts =
-        [("note", &typed, Some(released)), ("note", &sorted, None), ("note", &typed, None), ("renamed", &sorted, None)];
+        [("note", &typed, Some(released)), (second, &sorted, None), ("note", &typed, None), ("renamed", &sorted, None)];
     attempts.map(|it| runtime.block_on(earlier(it)))
 }
 
 #[test]
 fn an_attempt_counts_however_its_policy_was_typed_and_under_the_tag_that_a_release_gave_it() {
-    assert_eq!(attempts_under_two_spellings(), [0, 1, 2, 3]);
+    assert_eq!(attempts_under_two_spellings("note"), [0, 1, 2, 3]);
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_attempt_of_release_0_7_counts_under_another_spelling_and_another_name() {
+    assert_eq!(attempts_under_two_spellings("renamed")[1], 1, "a known issue");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A bureau's inbox: a plain TCP service that has messages and files in a majority of its stores before it says so.
 //!
 //! It lets in only its own user's programs, which could write to its folder anyway, and those that it is told of. It
-//! learns nothing of who sent what, and knows nothing of circuits or proofs.
+//! is told no sender's key or name, and knows nothing of circuits or proofs.
 
 mod abandoned;
 mod check;

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use super::calls::Wait;
 use super::member::Member;
+use super::stock::Standing;
 use super::survey::Want;
 use super::{Stores, Survey};
 use crate::item::{ADOPTED, Name};
@@ -54,6 +55,11 @@ impl Stores {
         let (store, filled) = (&self.0[index].label, self.give(muster, index, muster.wants(index)));
         if filled.copied > 0 {
             tracing::info!(store, items = filled.copied, "refilled a store");
+        }
+        if matches!(muster.standing(index), Some(Standing::Blank | Standing::Filling))
+            && let Err(error) = self.give_attempts(muster, index)
+        {
+            tracing::warn!(store, %error, "cannot give a store the notes of attempts");
         }
         if let Err(error) = self.mark_if_caught_up(muster, index) {
             tracing::warn!(store, %error, "cannot mark a store");

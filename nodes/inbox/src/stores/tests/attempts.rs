@@ -12,3 +12,19 @@ fn an_attempt_is_noted_only_in_a_mounted_majority_and_outlasts_a_store() {
     assert_eq!(rest.attempts_at(item).unwrap(), [session]);
     assert_eq!(rest.attempts_at(ItemMark([3; 16])).unwrap(), []);
 }
+
+#[test]
+fn a_new_store_a_backup_and_a_restore_get_the_notes() {
+    let (mut site, item, session) = (Site::new(3), ItemMark([1; 16]), SessionId([2; 16]));
+    site.inbox.note_attempt((item, session)).unwrap();
+    site.file(1).unwrap();
+    site.disks[0] = Disk::default();
+    site.restart();
+    site.refill();
+    assert_eq!(open(&site.disks[..1]).attempts_at(item).unwrap(), [session]);
+
+    site.command().back_up().unwrap();
+    site.disks.fill_with(Disk::default);
+    site.command().restore().unwrap();
+    assert!(site.disks.iter().all(|disk| open([disk]).attempts_at(item).unwrap() == [session]));
+}
