@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use crate::common::{Network, PLACE, WITNESS, echo_service, eventually};
+use crate::common::{Network, PLACE, Ran, WITNESS, echo_service, eventually};
 use crate::losing::LOST;
 use crate::replaced::AUDIT;
 
@@ -47,8 +47,8 @@ fn a_bureau_that_is_newer_than_the_old_disks_of_every_other_node_is_heard() {
     assert!(!audit.wait().unwrap().success());
 }
 
-/// Those nodes go back with the operator's folder in a power cut, and she confirms the members without that bureau.
-fn forget_a_bureau_with(nodes: &[&str]) -> Network {
+/// Those nodes go back with the operator's folder in a power cut. The new bureau stays down.
+fn go_back_behind_a_bureau(nodes: &[&str]) -> Network {
     let (mut network, old, orders) = add_a_bureau_after_copying(nodes);
     // Its first bookmark may be from before that receipt.
     let file = network.home_of(NEW_ENDPOINT).join("data/log-bookmarks");
@@ -58,10 +58,20 @@ fn forget_a_bureau_with(nodes: &[&str]) -> Network {
     [NEW_ENDPOINT, "relay-7300", "planner-7200"].iter().for_each(|name| network.kill(name));
     fs::write(network.path(ORDERS), orders).unwrap();
     network.roll_back(&old);
+    network
+}
+
+fn hear_the_new_bureau(network: &mut Network) {
     network.start_node(NEW_ENDPOINT);
     network.await_cause("directory_closed");
     let has_taken = |name: &String| network.log_of(name).contains("has left its bookmark");
     eventually("a deposit", || network.names().into_iter().find(has_taken).ok_or(()));
+}
+
+/// The operator confirms the members without that bureau.
+fn forget_a_bureau_with(nodes: &[&str]) -> Network {
+    let mut network = go_back_behind_a_bureau(nodes);
+    hear_the_new_bureau(&mut network);
     assert!(!network.run(&["admin", "members"]).ok().contains(" new: "));
     network.run(&["admin", "stories", "eve", "--story", "harbour"]).ok();
     network.confirm_members();
@@ -78,10 +88,45 @@ fn the_lost_receipts_of_a_bureau_that_everyone_has_forgotten_fail_audits() {
     network.await_gone_back();
 }
 
+/// The shard starts only once the directory has closed, so it has no roster.
+#[test]
+fn the_loss_that_a_forgotten_bureau_showed_outlasts_a_restore_of_the_closed_directory() {
+    let mut network = go_back_behind_a_bureau(&["directory", "log", WITNESS, ENDPOINT]);
+    let (shard, directory) = (network.stop("log"), network.stop("directory"));
+    network.copy(&network.home_of(&directory[0]), "copy");
+    directory.iter().for_each(|name| network.start_node(name));
+    hear_the_new_bureau(&mut network);
+    network.kill(NEW_ENDPOINT);
+    shard.iter().for_each(|name| network.start_node(name));
+    let has_recorded = |name: &&String| network.log_of(name).contains("lacks receipts that it had saved");
+    eventually("the shard records its loss", || shard.iter().find(has_recorded).ok_or(()));
+
+    network.stop("directory");
+    network.restore(&["copy", "--give-up-lost-orders"]);
+    network.run(&["admin", "stories", "eve", "--story", "harbour"]).ok();
+    network.await_gone_back();
+    network.run(&AUDIT).fails(1, LOST);
+}
+
 #[test]
 fn a_forgotten_bureau_fails_no_audit_of_a_shard_that_has_its_receipts() {
     let network = forget_a_bureau_with(&["directory", WITNESS]);
     network.run(&AUDIT).ok();
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_the_loss_that_only_a_revoked_bureau_knows_of_fails_audits() {
+    let mut network = go_back_behind_a_bureau(&["log", WITNESS, ENDPOINT]);
+    network.copy(&network.home_of(NEW_ENDPOINT), "revoked");
+    let succeeds = |words: &[&str]| Some(network.run(words)).filter(|ran| ran.code == Some(0)).ok_or(());
+    eventually("the directory answers", || succeeds(&["admin", "members"]));
+    network.run(&["admin", "revoke", "new"]).ok();
+    network.spawn("revoked", &["endpoint", "--home", "revoked"]);
+    network.await_log("revoked", "does not allow this key");
+    let has_verdict = |ran: &Ran| ran.code == Some(0) || ran.out.contains(LOST);
+    let audit = eventually("a verdict", || Some(network.run(&AUDIT)).filter(has_verdict).ok_or(()));
+    assert_ne!(audit.code, Some(0), "a known issue: the audit passes");
 }
 
 /// Only snapshots are lost, and every node loses power.

@@ -163,6 +163,8 @@ enum Callers {
     Surveyors,
     /// Those who must know which reporters and editors are enrolled.
     Gatekeepers,
+    /// Log replicas, for what they may read even of a closed directory.
+    Shards,
     /// Nodes and editors, for the news, which is itself a confirmed read.
     Followers,
     /// The same, for old snapshots.
@@ -187,6 +189,7 @@ impl Server {
                     matches!(role(), Some(Role::Endpoint { .. } | Role::Landmark { .. } | Role::Planner { .. }))
                 }
                 Callers::Gatekeepers => matches!(role(), Some(Role::Endpoint { .. } | Role::Log { .. })),
+                Callers::Shards => matches!(role(), Some(Role::Log { .. })),
                 Callers::Readers => matches!(role(), Some(Role::Editor { .. } | Role::Client)),
                 Callers::Followers | Callers::Historians => {
                     role().is_some_and(|role| role.is_node() || matches!(role, Role::Editor { .. }))
@@ -203,7 +206,7 @@ impl Server {
             Callers::Operator | Callers::Replicas => false,
             Callers::Followers => self.role(key).is_some_and(|role| !role.is_node()),
             Callers::Historians => self.role(key).is_some_and(|role| !matches!(role, Role::Log { .. })),
-            Callers::Endpoints | Callers::Surveyors | Callers::Gatekeepers | Callers::Readers => true,
+            Callers::Endpoints | Callers::Surveyors | Callers::Gatekeepers | Callers::Shards | Callers::Readers => true,
         }
     }
 
@@ -237,7 +240,7 @@ impl Server {
                 if !server.allows(callers, &key) {
                     return Err(Error::Denied);
                 }
-                if !matches!(callers, Callers::Replicas)
+                if !matches!(callers, Callers::Replicas | Callers::Shards)
                     && server.replica.local(|it| server.shuts_out(it, &key)) == Ok(true)
                 {
                     return Ok(Err(Unavailable::Closed));
@@ -308,7 +311,8 @@ impl Server {
         self.node.serve(|_| true, move |caller, shown| server.clone().heed(caller, shown));
         let server = self.clone();
         self.node.serve(|_| true, move |caller, deposit| server.clone().take_deposit(caller, deposit));
-        self.serve(Callers::Gatekeepers, |server, _, GetDeposits(shard)| async move {
+        // A restore of the directory would drop them, so a shard must not wait for the operator to record its loss.
+        self.serve(Callers::Shards, |server, _, GetDeposits(shard)| async move {
             server.replica.local(|state| state.deposits.for_audit(shard, state.view.roster.log_shards()))
         });
         self.serve(Callers::Gatekeepers, |server, _, call: Canvass| call.pass_on(server.node));

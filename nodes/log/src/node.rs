@@ -122,22 +122,24 @@ impl Server {
         let (data, signer) = (home.data(), signing_key.clone());
         let options = Options { data, members, operator, group, witnesses: witnesses.clone(), signer };
         let replica = Replica::start(&node, options, Limits::FORMAT_1).await?;
-        // It recovers with its shard meanwhile, and serves nobody.
         replica.set_cut_off(true);
-        Seat::in_roster(&directory, key).await;
         let calendar =
             Calendar::new(&node, replica.clone(), with_role(&directory, |it| matches!(it, Role::Log { .. })));
         let writer = Writer::new(witnesses.clone(), group, &signing_key);
+        let archive = configured.as_ref().map(|it| it.archive.clone());
+        let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar, archive));
+        let mut tasks = JoinSet::new();
+        tasks.spawn(log.clone().answer_for_deposits());
+        // It recovers with its shard meanwhile, and serves nobody. A closed directory gives it deposits, but no roster.
+        Seat::in_roster(&directory, key).await;
+        let Reading { replica, calendar, .. } = &*log;
         let intake =
             Intake::start(Checker::new(shard, directory.clone()), replica.clone(), calendar.clone(), writer.clone());
-        let mut tasks = JoinSet::new();
         tasks.spawn(calendar.clone().keep());
         tasks.spawn(upkeep::note_date(replica.clone(), calendar.clone()));
         tasks.spawn(intake.clone().watch_directory());
         tasks.spawn(intake.clone().compare_snapshots());
         tasks.spawn(upkeep::run(replica.clone(), directory.clone()));
-        let archive = configured.as_ref().map(|it| it.archive.clone());
-        let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar, archive));
         let is_replica = with_role(&directory, |it| matches!(it, Role::Log { .. }));
         archiving::serve(&node, &log, configured, is_replica).map(|keeper| tasks.spawn(keeper.keep()));
         tasks.spawn(upkeep::report_size(log.clone(), own.key, full_bytes));
@@ -145,7 +147,6 @@ impl Server {
         tasks.spawn(cosigning.clone().keep_offering(log.clone()));
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
         tasks.spawn(log.clone().settle_doubts());
-        tasks.spawn(log.clone().answer_for_deposits());
         tasks.spawn(hand_over(log.clone(), witnesses.clone(), writer));
         let census = Census::new(node.clone(), directory.clone(), witnesses.clone());
         serve_readers(&node, &log, move |log, reader, role, call: Vouch| census.clone().vouch(log, reader, role, call));
