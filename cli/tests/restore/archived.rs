@@ -62,7 +62,7 @@ impl Network {
     }
 
     #[tokio::main]
-    async fn prune_everything(&self) {
+    pub(crate) async fn prune_everything(&self) {
         let session = Session::open(Folder::open(&self.path("alibi-network")).unwrap()).unwrap();
         session.retention().await.unwrap().prune(Day(Day::of(SystemTime::now()).0 + 1), None, |_| ()).await.unwrap()
     }

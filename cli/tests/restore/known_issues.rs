@@ -20,3 +20,19 @@ fn known_issue_witnesses_that_release_0_7_founded_silence_the_old_ones() {
     network.kill("endpoint-7400");
     assert_ne!(network.run(&crate::replaced::AUDIT).code, Some(0), "a known issue: the audit passes");
 }
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_the_data_that_a_restore_sets_aside_shows_no_story() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.prove("ana", "harbour", "hello");
+    network.run(&["admin", "backup", "backup"]).ok();
+    let replicas = network.stop("log");
+    network.restore(&["backup", "--group", "log-0"]);
+    network.await_status("log-0");
+    network.prune_everything();
+    let aside = replicas.iter().map(|name| network.home_of(name).join("data.old-1"));
+    let found = std::process::Command::new("grep").args(["-rq", "harbour"]).args(aside).status();
+    assert!(!found.unwrap().success(), "a known issue");
+}

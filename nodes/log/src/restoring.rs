@@ -106,6 +106,8 @@ pub struct Plan {
     pub doubtful_days: BTreeSet<Day>,
     /// The pruned days of which it keeps a segment, since that may have a held receipt which was never pruned.
     pub unpruned_days: BTreeSet<Day>,
+    /// The last day that was pruned under leaves which the source does not know, if it keeps any receipt that old.
+    pub pruned_elsewhere: Option<Day>,
     /// `None` if the shard has no archive.
     pub taken_back: Option<TakenBack>,
 }
@@ -153,6 +155,19 @@ impl Restoring<'_> {
             let live = stores.as_ref().map_or(0, Vec::len);
             let archive = Arc::new(Archive::new(stores.into_iter().flatten().chain(store).collect()));
             let prunings = Vec::from_iter(orders.pruned.iter().filter(|it| it.record.shard == shard));
+            let own = BTreeSet::from_iter(copy.segments().iter().map(|it| (it.leaves.start, it.day)));
+            let unknown =
+                prunings.iter().filter(|it| it.forked && !own.contains(&(it.record.leaves.start, it.record.day)));
+            let keeps = |day: &Day| {
+                copy.segments().iter().any(|it| {
+                    it.pruned.is_none()
+                        && it.day <= *day
+                        && !prunings
+                            .iter()
+                            .any(|gone| (gone.record.leaves.start, gone.record.day) == (it.leaves.start, it.day))
+                })
+            };
+            let pruned_elsewhere = unknown.map(|it| it.record.day).max().filter(keeps);
             let (filed, seen) = head.as_ref().map(|head| (head.filed(), &head.spans[..])).unwrap_or_default();
             let taking = keys.as_deref().map(|keys| TakingBack {
                 archive: &archive,
@@ -174,7 +189,17 @@ impl Restoring<'_> {
             }
             let pruned = prunings.iter().map(|it| &it.record);
             let unpruned_days = pruned.filter(|gone| copy.still_has(gone).is_some()).map(|gone| gone.day).collect();
-            Ok(Plan { source, epoch, commands, lacks_a_hold, kept_holds, doubtful_days, unpruned_days, taken_back })
+            Ok(Plan {
+                source,
+                epoch,
+                commands,
+                lacks_a_hold,
+                kept_holds,
+                doubtful_days,
+                unpruned_days,
+                pruned_elsewhere,
+                taken_back,
+            })
         })
         .await?
     }

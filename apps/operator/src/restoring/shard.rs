@@ -39,6 +39,9 @@ pub(super) fn notes(plan: &Plan) -> impl Iterator<Item = String> {
              Pruned receipts may be back with it: prune again once the hold is released."
         )
     });
+    let elsewhere = plan.pruned_elsewhere.map(|day| {
+        format!("keeps receipts of {day} or earlier, which may have been pruned after another restore: prune again.")
+    });
     let archived = plan.taken_back.iter().flat_map(|taken| {
         let unseen = "has an archive, in which this machine sees nothing. If a store has what came after the copy, put its files \
                       into the folder `archive` within the copy, and restore again before you start the replicas.";
@@ -57,5 +60,11 @@ pub(super) fn notes(plan: &Plan) -> impl Iterator<Item = String> {
             (taken.receipts == 0 && !taken.saw_a_store).then(|| unseen.to_owned()),
         ]
     });
-    archived.flatten().chain(plan.lacks_a_hold.then_some(lacking)).chain(kept).chain(doubtful).chain(unpruned)
+    archived
+        .flatten()
+        .chain(plan.lacks_a_hold.then_some(lacking))
+        .chain(kept)
+        .chain(doubtful)
+        .chain(unpruned)
+        .chain(elsewhere)
 }

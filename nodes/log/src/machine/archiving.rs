@@ -39,7 +39,7 @@ pub enum Archival {
     Bring(String, ByteBuf),
     /// The operator has pruned the days before this, so their [strays](crate::archiving::sweeping) may go.
     PruneStrays(Day),
-    /// Written by a restore, which has made and sealed the segments from this leaf on.
+    /// Written by a restore, which has the sealed segments from this leaf on from another history.
     SavedAgain(u64),
     /// Written by a restore. The pruned object has held receipts, which another restore from that copy would need.
     LetStray(Hash),

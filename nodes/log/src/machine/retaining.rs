@@ -90,11 +90,12 @@ impl Log {
         self.kept_segment(gone.leaves.start).filter(|&number| self.state.segments[number].day == gone.day)
     }
 
-    /// Whether this copy knows that the pruning took nothing that the hold takes.
-    pub fn has_spared(&self, gone: &Pruned, hold: &Filter) -> bool {
+    /// Whether this copy knows which holds the pruning spared, and this is none of them.
+    pub fn has_pruned_without(&self, gone: &Pruned, hold: &Filter) -> bool {
         let is_it =
             |segment: &Segment| (segment.day, &(segment.leaves.start..segment.end())) == (gone.day, &gone.leaves);
-        self.state.segments.iter().any(|segment| is_it(segment) && self.state.spared.had_none(segment, hold))
+        let State { segments, spared, .. } = &self.state;
+        segments.iter().any(|segment| is_it(segment) && spared.has_noted(segment) && !spared.had_none(segment, hold))
     }
 
     pub(super) fn prune_again(&mut self, gone: &Pruned) -> io::Result<()> {

@@ -55,21 +55,21 @@ impl TakingBack<'_> {
 
     /// Returns whether that was all of them.
     fn save_unpruned(&self, copy: &mut Log, mut lost: Lost, taken: &mut TakenBack) -> io::Result<bool> {
-        let (all, spared) = (lost.records(), self.spared(copy, lost.segment.day));
+        let (all, spared) = (lost.records(), self.spared(copy, lost.segment.day, taken.pruned_before));
         let spared = Vec::from_iter(spared.iter().map(Filter::caseless_matcher));
         lost.retain(|context, _| spared.iter().any(|filter| filter.takes_session(&context.session)));
         taken.receipts += append(copy, &lost, &mut taken.commands)?;
         Ok(lost.records() == all)
     }
 
-    /// Filters for the receipts of this day that no prune has taken.
-    fn spared(&self, copy: &Log, day: Day) -> Vec<Filter> {
+    /// Filters for the receipts of this day that no prune has taken. In doubt, a hold stood before the prune.
+    fn spared(&self, copy: &Log, day: Day, pruned_before: Option<Day>) -> Vec<Filter> {
         let own = copy.segments().iter().filter_map(|segment| segment.pruning(0));
         let pruned = Vec::from_iter(self.prunings.iter().map(|it| it.record.clone()).chain(own));
-        if pruned.iter().all(|gone| gone.day < day) {
+        if pruned_before <= Some(day) && pruned.iter().all(|gone| gone.day < day) {
             return vec![Filter::default()];
         }
-        let spared_it = |gone: &Pruned, hold: &Filter| gone.day != day || copy.has_spared(gone, hold);
+        let spared_it = |gone: &Pruned, hold: &Filter| gone.day != day || !copy.has_pruned_without(gone, hold);
         let holds = copy.holds().into_values().filter_map(|hold| hold.filter);
         holds.filter(|hold| with_eve(hold).takes_day(day) && pruned.iter().all(|gone| spared_it(gone, hold))).collect()
     }

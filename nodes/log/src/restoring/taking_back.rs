@@ -33,6 +33,8 @@ pub struct TakenBack {
     pub left: Vec<Day>,
     /// The stores' other segments, which may have to be [saved again](super::saving_again).
     pub(super) strays: Vec<Object>,
+    /// How far the copy knew them to be pruned, which it forgets as it is restored.
+    pub(super) pruned_before: Option<Day>,
     /// From the copy's last day to the last that was taken.
     days: Option<(Day, Day)>,
     /// The leaf at which the last gap ends.
@@ -56,7 +58,8 @@ pub struct TakingBack<'a> {
 
 impl TakingBack<'_> {
     pub fn give_to(&self, copy: &mut Log) -> io::Result<TakenBack> {
-        let mut taken = TakenBack::default();
+        let pruned_before = copy.catalogue().and_then(|catalogue| catalogue.strays_pruned_before);
+        let mut taken = TakenBack { pruned_before, ..TakenBack::default() };
         let Some((key, mut found)) = self.read(copy, &mut taken) else { return Ok(taken) };
         found.sort_by_key(Found::rank);
         let row = witnessed_row(copy, &found, self.filed);
@@ -69,13 +72,26 @@ impl TakingBack<'_> {
             bytes += found[place].segment.bytes();
             bytes <= self.brought_bytes
         });
-        let brought = BTreeSet::from_iter(brought);
+        let (brought, mut newest_unwitnessed) = (BTreeSet::from_iter(brought), Day(0));
         for (place, found) in found.into_iter().enumerate().filter(|(place, _)| chosen.contains(place)) {
             if let (Ok(adoption), true) = (&found.whole, brought.contains(&place) && found.fits(copy)) {
                 let archived = Source::of_stray(copy.files(), self.archive, key, &adoption.object)?;
                 taken.bring(copy, archived)?;
             }
+            let (had, Segment { day, naming, .. }) = (copy.segments().len(), found.segment.clone());
+            let is_unwitnessed = !self.filed.is_empty() && !row.contains(&place);
+            newest_unwitnessed = if is_unwitnessed { newest_unwitnessed.max(day) } else { newest_unwitnessed };
+            // The later days before it are another history's, so they do not show that a clock was set back.
+            let keeps_its_day =
+                is_unwitnessed && day == newest_unwitnessed && found.whole.is_ok() && naming.is_by_row();
             taken.take(copy, found, key)?;
+            if let Some(start) = copy.segments().get(had).map(|segment| segment.leaves.start)
+                && keeps_its_day
+                && copy.segments().iter().any(|earlier| earlier.day > day)
+                && taken.has_another_history(copy, start, day)
+            {
+                taken.order(copy, Command::Archive(Archival::SavedAgain(start)))?;
+            }
         }
         // A restore doubts the days from that of its last segment on, which may be of an older history.
         if let Some(Day(day)) = whole_until.filter(|day| copy.segments().last().is_some_and(|last| last.day < *day)) {
@@ -124,6 +140,14 @@ impl TakenBack {
     pub(crate) fn doubt(&self, spans: &[Span]) -> Option<Span> {
         let is_shown = spans.iter().filter_map(|span| span.tree).any(|tree| tree.size > self.unbroken_from);
         self.days.filter(|_| !is_shown).map(|(first, last)| Span { first, last, tree: None })
+    }
+
+    /// Whether the stores have a segment that the copy has not, and after which one of that leaf and day may have come.
+    fn has_another_history(&self, copy: &Log, start: u64, day: Day) -> bool {
+        let own = BTreeSet::from_iter(copy.segments().iter().map(|it| (it.leaves.start, it.day)));
+        let is_other =
+            |it: &Segment| it.leaves.start < start && it.day <= day && !own.contains(&(it.leaves.start, it.day));
+        self.strays.iter().any(|stray| matches!(&stray.contents, Contents::Segment(it) if is_other(it)))
     }
 
     fn bring(&mut self, copy: &mut Log, (files, segment): (Source, Segment)) -> io::Result<()> {

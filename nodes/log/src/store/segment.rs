@@ -54,7 +54,7 @@ pub enum Naming {
     ByNumber,
     /// The same, and they have yet to be copied from the directory.
     Lacking,
-    /// By their row, in a segment that a restore has made of lost records. Its day is right, although later days precede it.
+    /// By their row, in a segment that a restore took from another history. Its day is right, although later days precede it.
     SavedAgain,
 }
 

@@ -21,6 +21,10 @@ impl Spared {
         }
     }
 
+    pub fn has_noted(&self, segment: &Segment) -> bool {
+        self.0.iter().any(|(_, pruned)| pruned.contains(&segment.leaves.start))
+    }
+
     /// Whether the segment was pruned, and is sure to have had nothing that the filter takes.
     pub fn had_none(&self, segment: &Segment, filter: &Filter) -> bool {
         let is_of_it = |(_, pruned): &&(_, BTreeSet<u64>)| pruned.contains(&segment.leaves.start);

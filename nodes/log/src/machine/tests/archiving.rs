@@ -541,6 +541,68 @@ async fn of_a_pruned_day_a_restore_saves_again_only_what_was_held_at_the_prune()
 }
 
 #[tokio::test]
+async fn a_copy_from_before_a_prune_is_given_the_held_strays_of_its_days() {
+    let (mut copy, mut pruned) = (log_of_days(&[]).await, log_of_days(&[(3, 1), (9, 9)]).await);
+    with_archived_days(&[(1, 1), (9, 9)], move |_, stores, _| {
+        pruned.apply(Command::Restored { orders: Default::default(), today: Day(1) }).unwrap();
+        hold(&mut pruned, "case", 1, Some(story(1)));
+        stores.prune(&mut pruned, Day(5));
+        restore_in_place_of(&mut copy, &mut pruned, &stores);
+        assert_eq!(stores.days_in(&copy), [1]);
+    })
+    .await;
+}
+
+/// The same as [`restore_beside`], for a shard that has yet to begin its archive.
+fn restore_in_place_of(copy: &mut Log, shard: &mut Log, stores: &Stores) {
+    shard.apply(begin()).unwrap();
+    restore_beside(copy, shard, stores, shard.spans());
+}
+
+#[tokio::test]
+async fn a_restore_leaves_the_strays_of_a_prune_that_found_none_of_the_shards_own_segments() {
+    let mut copy = log_of_days(&[(4, 6), (4, 7)]).await;
+    with_archived_days(&[(1, 1), (9, 9)], move |log, stores, _| {
+        copy.apply(begin()).unwrap();
+        stores.prune(&mut copy, Day(2));
+        assert_eq!(restore_beside(&mut copy, &log, &stores, Vec::new()), [Day(1)]);
+        assert_eq!(stores.days_in(&copy), [6, 7]);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn another_historys_segments_are_pruned_by_their_days_unless_its_clock_was_set_back() {
+    let mut copy = log_of_days(&[(5, 30)]).await;
+    with_archived_days(&[(1, 1), (2, 2), (3, 25), (4, 3), (9, 29)], move |log, stores, _| {
+        let spans = copy.spans();
+        restore_beside(&mut copy, &log, &stores, spans);
+        stores.prune(&mut copy, Day(20));
+        assert_eq!(stores.days_in(&copy), [30, 25, 3]);
+    })
+    .await;
+}
+
+/// The pruning names the leaves under which they were saved again.
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_receipts_that_were_saved_again_and_pruned_stay_away_from_a_copy_with_their_first_leaves() {
+    let days = [(1, 1), (9, 9)];
+    let (mut copy, mut lost, mut shard) =
+        (log_of_days(&days).await, log_of_days(&days).await, log_of_days(&[(3, 3), (4, 4)]).await);
+    let stores = Stores::given_to(&mut lost);
+    let left = aside(|| {
+        stores.take_all(&mut lost);
+        restore_beside(&mut shard, &lost, &stores, Vec::new());
+        assert_eq!(stores.days_in(&shard), [3, 4, 1]);
+        stores.prune(&mut shard, Day(2));
+        restore_in_place_of(&mut copy, &mut shard, &stores);
+        stores.days_in(&copy)
+    });
+    assert!(!left.contains(&1), "a known issue");
+}
+
+#[tokio::test]
 async fn a_dropped_segment_that_a_restore_prunes_in_part_stays_in_the_stores_for_the_next_restore() {
     let (orders, mut copies) = (orders_after_pruning().await, [log_of(&[1, 6]).await, log_of(&[1, 6]).await]);
     let stores = Stores::given_to(&mut copies[0]);
