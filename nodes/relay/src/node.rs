@@ -1,6 +1,6 @@
 //! The packet loop.
 
-use std::net::Ipv6Addr;
+use std::net::{Ipv6Addr, SocketAddr};
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -63,7 +63,7 @@ impl<H: Hook> Node<H> {
             listen => Socket::bind(listen),
         };
         let socket = socket.with_context(|| format!("cannot listen on UDP {}", config.listen))?;
-        let socket = if may_send_trains(&config) { socket } else { socket.without_trains() };
+        let socket = if may_send_trains(&config, socket.local_addr()) { socket } else { socket.without_trains() };
         if let Some(doubt) = udp::wrong_host(config.listen, socket.local_addr()) {
             tracing::warn!("{doubt}");
         }
@@ -306,8 +306,8 @@ impl<H: Hook> Node<H> {
 
 /// Trains pay only in a fast relay, and [NAT can spoil them](Socket::without_trains). So it must listen on the very
 /// address at which others see it.
-fn may_send_trains(config: &Config) -> bool {
-    config.offered_per_s() > BUSY_PER_S && matches!(Scope::of(config.listen.ip()), Scope::Public | Scope::Loopback)
+fn may_send_trains(config: &Config, bound: SocketAddr) -> bool {
+    config.offered_per_s() > BUSY_PER_S && matches!(Scope::of(bound.ip()), Scope::Public | Scope::Loopback)
 }
 
 #[cfg(test)]
@@ -316,11 +316,17 @@ mod tests {
 
     #[test]
     fn no_relay_that_may_be_behind_nat_sends_trains_however_fast_it_is() {
-        let sends_trains = |listen: &str, capacity: u32| {
+        let config = |listen: &str, capacity: u32| -> Config {
             let stored =
                 format!("listen = '{listen}:7400'\nposition = {{ lat = 50.0, lon = 8.0 }}\ncapacity = {capacity}");
-            may_send_trains(&toml::from_str(&stored).unwrap())
+            toml::from_str(&stored).unwrap()
         };
+        let sends_trains = |listen, capacity| {
+            let config = config(listen, capacity);
+            may_send_trains(&config, config.listen)
+        };
+        // Behind 1:1 NAT, the address that it was given is not the one that it could bind.
+        assert!(!may_send_trains(&config("192.0.2.1", 100_000), "0.0.0.0:7400".parse().unwrap()));
         for listen in ["0.0.0.0", "[::]", "172.17.0.2", "192.168.1.9", "100.64.0.1", "[fd00::2]"] {
             assert!(!sends_trains(listen, 100_000), "{listen}");
         }
