@@ -60,3 +60,13 @@ fn a_disowning_takes_no_name_that_a_revoked_anchor_may_have_had() {
         network.say(&format!("admin disown {who} --from 2020-01-01")).ok();
     }
 }
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_hold_takes_no_mistyped_story() {
+    let network = Network::start();
+    network.join("ana");
+    network.prove("ana", "harbour", "news");
+    network.say("retention hold meant --story harbour").ok();
+    assert_ne!(network.say("retention hold slip --story harbuor").code, Some(0), "a known issue");
+}
