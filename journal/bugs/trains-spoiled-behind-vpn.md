@@ -16,3 +16,6 @@ One that is told to listen on a public address, and whose machine translates eve
 **Tests.** `a_callers_socket_hands_over_each_packet_alone_even_on_a_new_port`, `a_port_that_is_only_for_calling_sends_no_trains`, `no_relay_that_may_be_behind_nat_sends_trains_however_fast_it_is`. No fast relay was run behind a real TUN device.
 
 **Cost.** One system call for each packet, in an endpoint's calls to the log and in a fast relay with the default `--listen` too. That was not measured.
+
+**Behind 1:1 NAT.** The independent test of that fix found that a relay still sent trains if `--listen` named a public address that it could not bind. It now goes by the address that it did bind.
+An endpoint behind such NAT into a TUN device still sends them: 10 MB took about 40 s, against 3 to 5 s. That is open. No mend was tried; the likely one is that no socket whose bind fell back sends trains, QUIC's included.
