@@ -34,7 +34,7 @@ pub struct Judge {
     trips: SentTrips,
     /// Read back as Proved, although she was told Unproved. The receipt that she was told of may be yet to come.
     overstated: IndexSet<TripId, RandomState>,
-    /// The directory was wiped or rolled back.
+    /// The world wipes or rolls back the directory. The lab also reports as wiped any node that it only starts anew.
     may_lose_snapshots: bool,
     reference: Reference,
     limits: IndexMap<Terms, Limits, RandomState>,
@@ -54,7 +54,9 @@ impl Judge {
             blows: Blow::all(&world),
             trips: SentTrips::default(),
             overstated: IndexSet::default(),
-            may_lose_snapshots: false,
+            may_lose_snapshots: world.events.iter().any(|event| {
+                matches!(event.action, Action::Wipe(Node::Directory(_)) | Action::Rollback(Node::Directory(_)))
+            }),
             reference: Reference::default(),
             limits: IndexMap::default(),
             compared: HashMap::default(),
@@ -66,8 +68,6 @@ impl Judge {
     /// just after a fault took hold, or just before it was lifted.
     pub fn applied(&mut self, at_us: i64, action: &Action) {
         self.freshness.apply(at_us, action);
-        self.may_lose_snapshots |=
-            matches!(action, Action::Wipe(Node::Directory(_)) | Action::Rollback(Node::Directory(_)));
     }
 
     /// Takes all the attempts at one offer in order, or its refusal. Offers may come in any order.

@@ -228,9 +228,12 @@ fn a_circuit_has_three_to_six_relays() {
 #[test]
 fn a_proved_receipt_may_give_way_to_one_without_its_snapshot_unless_she_was_told_proved() {
     let faults = |told: Record, comes_again: bool, action: Action| {
-        let mut judge = Judge::new(world());
+        let events = vec![Event { at_s: 1.0, action: action.clone() }];
+        let mut judge = Judge::new(World { events, ..World::clone(&world()) }.into());
         judge.applied(SECOND, &action);
         judge.offer(&[trip(&told)]);
+        // The lab says this of each replica that it brings back at the end of a run.
+        judge.applied(2 * SECOND, &Action::Wipe(Node::Directory(Which::All)));
         judge.receipt(&receipt(&honest(0)));
         if comes_again {
             judge.receipt_without_snapshot(told.sent.id);
