@@ -6,7 +6,7 @@
 
 **Cause.** An inbox kept the flaws that it had found only in memory.
 
-**Fix.** Before it answers a roll call, it lists them in the store's file `flawed`. A process reads those copies through before it first takes stock.
+**Fix.** Before it answers a roll call, it [notes them in the store](backup-finds-loss-status-passes.md). A process reads those copies through before it first takes stock.
 
 **Tests.** `damage_that_was_reported_is_known_after_a_restart_until_it_is_mended`.
 

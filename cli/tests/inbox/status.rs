@@ -361,3 +361,20 @@ fn the_loss_of_an_item_that_is_on_no_roll_is_reported_until_it_is_accepted() {
         bureau.network.run(&["inbox", "restore", "--folder", "inbox", "--from", "backup"]).ok();
     }
 }
+
+#[test]
+fn an_item_that_is_restored_after_its_loss_was_accepted_is_missed_when_the_store_goes_again() {
+    let mut bureau = Bureau::new();
+    bureau.start_inbox(&[]);
+    bureau.network.join("ana");
+    let item = bureau.store("send", "news");
+    bureau.network.run(&["inbox", "backup", "--folder", "inbox", "--to", "backup"]).ok();
+    for _ in 0..2 {
+        lose_the_store(&mut bureau);
+        bureau.await_problem("items_lost");
+        assert!(bureau.lost(&["--accept"]).ok().contains(&item));
+        bureau.network.await_status("");
+        bureau.network.run(&["inbox", "restore", "--folder", "inbox", "--from", "backup"]).ok();
+        bureau.network.await_status("");
+    }
+}

@@ -250,8 +250,11 @@ impl Stored {
         }
         let (held, names, marks) = self.gather().await?;
         let names = BTreeSet::from_iter(names);
-        let answers = self.ask(&names, Adopt::Older).await?;
-        let adoptions = Vec::from_iter(answers.iter().flat_map(|answer| &answer.adoptions).cloned());
+        // An item whose loss was accepted may have been restored since.
+        let roll = self.roll.clone();
+        let (_, accepted) = spawn_blocking(move || roll.read_with_accepted()).await??;
+        let answers = self.ask(&names, if accepted.is_empty() { Adopt::Older } else { Adopt::All }).await?;
+        let adoptions = Vec::from_iter(answers.iter().flat_map(|answer| answer.older_or(&accepted)).cloned());
         if !adoptions.is_empty() {
             self.note(adoptions).await?;
         }

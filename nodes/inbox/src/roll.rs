@@ -5,7 +5,8 @@
 //! the stores before that. A store accounts for an item by a sound copy, or by a note that it was removed on purpose.
 //! If another store has an item that one lacks, the first is
 //! refilled. If none accounts for it, the item is lost, and stays so until it is back or the loss is accepted.
-//! So is one that no roll names, if a store still has its record.
+//! So is one that no roll names, if a store still has its record. One that comes back after an acceptance goes on the
+//! roll again.
 //!
 //! A roll that is itself lost or old only names fewer items. It never raises a false alarm but by forgetting an acceptance.
 //! So the endpoint also calls the marks of its newest items, which the directory keeps for it.
@@ -114,20 +115,37 @@ impl Roll {
 
     /// The items that must be somewhere, the newest last. One that was stored again after its loss was accepted is among them.
     pub fn read(&self) -> io::Result<Vec<Name>> {
+        Ok(self.read_with_accepted()?.0)
+    }
+
+    /// The same, and the marks of the items whose loss stands accepted.
+    pub fn read_with_accepted(&self) -> io::Result<(Vec<Name>, BTreeSet<[u8; 8]>)> {
         let (bytes, mut names) = (unless_gone(fs::read(&self.path))?.unwrap_or_default(), BTreeMap::new());
+        let mut accepted = BTreeSet::new();
         // A power loss can leave zeros in place of a line.
         for (number, line) in String::from_utf8_lossy(&bytes).split(['\n', '\0']).enumerate() {
             match line.split_once(' ').and_then(|(name, word)| Some((Name::at(name)?, word))) {
                 // A name says more than its mark.
                 Some((name, STORED)) if name.bare_mark().is_some_and(|mark| names.contains_key(&mark)) => continue,
                 Some((name, STORED)) => names.insert(name.mark(), (name, number)),
-                Some((name, ACCEPTED)) => names.remove(&name.mark()),
+                Some((name, ACCEPTED)) => {
+                    accepted.insert(name.mark());
+                    names.remove(&name.mark())
+                }
                 _ => continue,
             };
         }
+        accepted.retain(|mark| !names.contains_key(mark));
         let mut names = Vec::from_iter(names.into_values());
         names.sort_unstable_by_key(|(_, number)| *number);
-        Ok(names.into_iter().map(|(name, _)| name).collect())
+        Ok((names.into_iter().map(|(name, _)| name).collect(), accepted))
+    }
+}
+
+impl Attendance {
+    /// The adoptions that stand for an older release's items, or have one of these marks.
+    pub fn older_or<'a>(&'a self, marks: &'a BTreeSet<[u8; 8]>) -> impl Iterator<Item = &'a Name> {
+        self.adoptions.iter().filter(|name| name.is(ADOPTED) || marks.contains(&name.mark()))
     }
 }
 

@@ -63,6 +63,14 @@ impl Stores {
     }
 
     pub(super) fn back_up(&self) -> anyhow::Result<Outcome> {
+        self.telling_flaws(Self::fill_backup)
+    }
+
+    pub(super) fn restore(&self) -> anyhow::Result<Outcome> {
+        self.telling_flaws(Self::fill_stores)
+    }
+
+    fn fill_backup(&self) -> anyhow::Result<Outcome> {
         let last = self.0.len() - 1;
         self.0[last].medium.write(MARK, b"A backup of an Alibi inbox. `alibi inbox restore` reads it.\n")?;
         let found = self.survey();
@@ -112,7 +120,7 @@ impl Stores {
         Ok(Outcome { copied: copied + second.copied, held, changed })
     }
 
-    pub(super) fn restore(&self) -> anyhow::Result<Outcome> {
+    fn fill_stores(&self) -> anyhow::Result<Outcome> {
         let (found, stores) = (self.survey(), 0..self.0.len() - 1);
         self.all().for_each(|index| _ = self.inspect(&found, index));
         let survey = self.survey();

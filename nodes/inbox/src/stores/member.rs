@@ -5,10 +5,10 @@ use std::io::{self, BufReader, ErrorKind, Read};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use alibi_base::Hash;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use super::flaws::{FLAWS, Flaw, Notes, subject_of};
 use super::medium::Medium;
 use super::released;
 use super::stock::{Standing, Stock};
@@ -22,8 +22,6 @@ pub const KEPT: &str = "kept";
 pub const TAKEN: &str = "taken";
 /// The same for each that was removed once, and may be back.
 pub const SPENT: &str = "spent";
-/// Lists the copies in which a flaw was found, so that a process which starts later reads them first.
-const FLAWED: &str = "flawed";
 /// Starts the record of an item whose loss was accepted. If the item comes back, its record is written anew.
 const GIVEN_UP: &[u8] = b"# Its loss was accepted.\n";
 /// A store's mark.
@@ -45,19 +43,12 @@ pub struct Member {
     pub calls: Arc<Semaphore>,
     /// Found by reading. A listing shows only names.
     flaws: Mutex<HashMap<Name, Flaw>>,
-    /// What this process last read or wrote in [`FLAWED`].
-    noted_flaws: Mutex<Option<BTreeSet<Name>>>,
+    /// The notes of flaws that this process last listed.
+    heard: Mutex<BTreeSet<String>>,
     /// The copies that a bucket may not have synced yet, the oldest first.
     young: Mutex<VecDeque<(Instant, Name)>>,
     /// Just received, and on their way here.
     pub arriving: Mutex<Vec<Name>>,
-}
-
-#[derive(Clone)]
-struct Flaw {
-    is_gone: bool,
-    /// The paths that were read, with their versions beforehand. Another process may mend the copy.
-    read: Vec<(String, Option<Hash>)>,
 }
 
 impl Member {
@@ -68,7 +59,7 @@ impl Member {
             label,
             calls,
             flaws: Mutex::default(),
-            noted_flaws: Mutex::default(),
+            heard: Mutex::default(),
             young: Mutex::default(),
             arriving: Mutex::default(),
         })
@@ -105,6 +96,7 @@ impl Member {
         released::correct_notes(self, stock)?;
         // Removing items is how a full disk gets room.
         KINDS.iter().try_for_each(|kind| self.medium.make_place(&format!("{TAKEN}/{kind}")))?;
+        self.medium.make_place(FLAWS)?;
         let proviso = if standing == Standing::Founded { FOUNDED } else { "" };
         self.medium.write(FORMAT_FILE, format!("{FORMAT}{proviso}\n").as_bytes())
     }
@@ -113,27 +105,26 @@ impl Member {
     /// last, for the like reason. The mark must be there before and after, since a disk may be mounted meanwhile.
     pub fn take_stock(&self) -> io::Result<Stock> {
         let (mut arriving, had_mark) = (BTreeSet::from_iter(self.arriving()), self.probe()?);
+        let mut notes = Notes { had: self.hear_flaws(), due: BTreeSet::new() };
         let (recorded, mut present) = (self.names(&format!("{KEPT}/"))?, self.names("")?);
         let (removed, mut spoilt) = (self.names(&format!("{TAKEN}/"))?, BTreeSet::new());
-        if !recorded.is_empty() {
-            self.recall_flaws();
-        }
         let mut flaws = self.flaws.lock().clone();
         flaws.retain(|name, _| recorded.contains(name) && present.contains(name));
         for (name, flaw) in flaws {
             if flaw.read.iter().any(|(path, version)| self.medium.version(path).ok() != *version) {
                 self.inspect(&name);
             }
-            match self.flaws.lock().get(&name) {
-                Some(Flaw { is_gone: true, .. }) => present.remove(&name),
-                Some(_) => spoilt.insert(name),
-                None => continue,
+            let Some(flaw) = self.flaws.lock().get(&name).cloned() else { continue };
+            notes.due.insert(flaw.note(&name));
+            match flaw.is_gone {
+                true => present.remove(&name),
+                false => spoilt.insert(name),
             };
         }
         let unmarked = if recorded.is_empty() && removed.is_empty() { Standing::Blank } else { Standing::Filling };
         let standing = self.read_mark()?.filter(|_| had_mark).unwrap_or(unmarked);
         arriving.extend(self.arriving());
-        let mut stock = Stock { standing, recorded, removed, present, spoilt, arriving };
+        let mut stock = Stock { standing, recorded, removed, present, spoilt, arriving, notes };
         released::add_removals(self, &mut stock)?;
         if standing == Standing::Filling && released::has_written(self, &stock) {
             stock.standing = Standing::Inherited;
@@ -141,31 +132,20 @@ impl Member {
         Ok(stock)
     }
 
-    /// A recalled flaw has no version, so the copy is read before it counts either way.
-    fn recall_flaws(&self) {
-        let mut list = Vec::new();
-        if self.noted_flaws.lock().is_some()
-            || unless_gone(self.medium.open(FLAWED).and_then(|mut it| it.read_to_end(&mut list))).is_err()
-        {
-            return;
+    /// Lists the notes of flaws, and doubts the copy of each that is new. Without them, damage is only found later.
+    fn hear_flaws(&self) -> BTreeSet<String> {
+        let listed = self.medium.list(FLAWS).unwrap_or_default();
+        let notes = BTreeSet::from_iter(listed.into_iter().filter(|note| subject_of(note).is_some()));
+        let mut heard = self.heard.lock();
+        for name in notes.difference(&heard).filter_map(|note| subject_of(note)) {
+            self.flaws.lock().entry(name).or_insert_with_key(Flaw::unread);
         }
-        self.noted_flaws.lock().get_or_insert_with(|| {
-            let names = BTreeSet::from_iter(String::from_utf8_lossy(&list).lines().filter_map(Name::at));
-            for name in &names {
-                let unread = Flaw { is_gone: false, read: vec![(format!("{KEPT}/{name}"), None)] };
-                self.flaws.lock().entry(name.clone()).or_insert(unread);
-            }
-            names
-        });
+        heard.clone_from(&notes);
+        notes
     }
 
-    pub fn note_flaws(&self) -> io::Result<()> {
-        let names = BTreeSet::from_iter(self.flaws.lock().keys().cloned());
-        if self.noted_flaws.lock().as_ref().is_some_and(|noted| *noted != names) {
-            self.medium.write(FLAWED, String::from_iter(names.iter().map(|name| format!("{name}\n"))).as_bytes())?;
-            *self.noted_flaws.lock() = Some(names);
-        }
-        Ok(())
+    pub fn has_flaws(&self) -> bool {
+        !self.flaws.lock().is_empty()
     }
 
     pub fn has_given_up(&self, name: &Name) -> bool {

@@ -9,6 +9,7 @@ mod attempts;
 pub mod backup;
 mod bucket;
 mod calls;
+mod flaws;
 mod folder;
 mod losses;
 mod medium;

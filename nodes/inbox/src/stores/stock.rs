@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::flaws::Notes;
 use crate::item::Name;
 
 /// What a store that was read has of an item.
@@ -63,6 +64,7 @@ pub struct Stock {
     pub present: BTreeSet<Name>,
     pub spoilt: BTreeSet<Name>,
     pub arriving: BTreeSet<Name>,
+    pub notes: Notes,
 }
 
 impl Stock {

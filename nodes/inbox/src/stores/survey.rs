@@ -115,8 +115,7 @@ impl Stores {
             trial.as_ref().inspect_err(|error| tracing::warn!(store = member.label, %error, "cannot write")).ok();
         }
         // What is about to be reported must still be after a restart.
-        let used = self.all().filter(|&index| survey.0[index].as_ref().is_ok_and(|it| !it.recorded.is_empty()));
-        self.start(used, Wait::TRIFLE, |_, member| member.note_flaws()).for_each(drop);
+        self.note_flaws(&survey, self.all(), Wait::TRIFLE);
         let conditions = self.all().map(condition).collect();
         (survey, conditions)
     }

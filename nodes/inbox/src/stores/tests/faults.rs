@@ -364,3 +364,38 @@ fn damage_that_was_reported_is_known_after_a_restart_until_it_is_mended() {
     site.restart();
     assert!(!site.misses(&item));
 }
+
+#[test]
+fn damage_that_a_backup_or_a_restore_finds_is_known_at_once_to_a_running_inbox() {
+    for command in [crate::stores::Stores::back_up, crate::stores::Stores::restore] {
+        let site = Site::new(1);
+        let item = site.file(1).unwrap();
+        // The note of the first damage is still there at the second.
+        for _ in 0..2 {
+            site.disks[0].write(&item.path, &item.bytes).unwrap();
+            assert!(!site.misses(&item));
+            site.disks[0].spoil(&item.path, Some(b"rotten"));
+            command(&site.command()).unwrap();
+            assert!(site.misses(&item));
+        }
+    }
+}
+
+#[test]
+fn inboxes_that_share_a_store_learn_each_others_flaws_and_keep_no_note_of_a_mended_one() {
+    let mut site = Site::new(1);
+    let (items, other) = ([1, 2].map(|number| site.message(number).unwrap()), super::open(&site.disks));
+    let inboxes = [site.inbox.clone(), other];
+    inboxes.iter().for_each(|inbox| drop(inbox.examine()));
+    for (inbox, item) in inboxes.iter().zip(&items) {
+        site.disks[0].spoil(&item.path, Some(b"rotten"));
+        inbox.member(0).inspect(&item.name);
+        inbox.examine();
+    }
+    assert!(items.iter().all(|item| site.misses(item)));
+    site.restart();
+    assert!(items.iter().all(|item| site.misses(item)));
+    items.iter().for_each(|item| site.disks[0].write(&item.path, &item.bytes).unwrap());
+    assert_eq!(site.inbox.examine().0.items().count(), 2);
+    assert_eq!(site.disks[0].list("flaws").unwrap(), [""; 0]);
+}
