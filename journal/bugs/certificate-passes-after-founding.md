@@ -32,3 +32,5 @@ Only saved sessions are noted, so while nothing is lost the inbox names none tha
 | Have her sign, at the end, that the log's count explains the inbox's bytes | An item would never be Proved if the witnesses were silent just then, or if 0.7.0 sent it. |
 | Make each note a parcel, which the roll would guard | Editors would find empty files among their items, and 0.7.0 cannot read a list with a new kind of parcel. |
 | Hold each upload until its note is written | A stream does not name its session, and an endpoint that takes one over may learn of it only from its first receipt. |
+
+**The notes had loosened four tests** in `cli/tests/transfer/attempts.rs`. Each shows that her home, the log, the witnesses or the inbox's bytes still name an attempt, and a note would have stood in for any of those. They now take the notes away first.

@@ -53,6 +53,13 @@ fn await_service(network: &Network) {
     });
 }
 
+/// Takes the inbox's notes of attempts at so many files, which would stand in for any other memory that failed.
+#[track_caller]
+fn lose_notes(network: &Network, files: usize) {
+    await_noted(&network.path("inbox"), files);
+    fs::remove_dir_all(network.path("inbox/attempts")).unwrap();
+}
+
 /// Destroys the log, and restores it from `backup`.
 fn restore_log(network: &mut Network) {
     for name in kill_all(network, "log-") {
@@ -152,6 +159,7 @@ fn a_lone_witness_that_starts_blank_hides_no_attempt() {
     write_files(network, &["note"]);
     copy_home(network, REPORTER, "old");
     send(network, REPORTER, "note", &[]);
+    lose_notes(network, 1);
 
     blank_witness(network);
     assert_eq!(send(network, "old", "note", &[]).1["earlier"]["sessions"], 1);
@@ -165,6 +173,7 @@ fn witnesses_that_join_a_blank_one_hide_no_attempt_even_once_the_log_has_lost_it
     ["old", "older"].iter().for_each(|home| copy_home(network, REPORTER, home));
     network.run(&["admin", "backup", "backup"]).ok();
     ["note", "other"].iter().for_each(|file| drop(send(network, REPORTER, file, &[])));
+    lose_notes(network, 2);
 
     blank_witness(network);
     network.grow_witnesses();
@@ -189,7 +198,7 @@ fn an_attempt_that_the_log_has_lost_counts_while_anyone_remembers_it_and_against
     network.run(&["admin", "backup", "backup"]).ok();
     ["witnessed", "at-home"].iter().for_each(|file| send_and_take(network, file));
     send(network, REPORTER, "in-the-inbox", &[]);
-    await_noted(&network.path("inbox"), 4);
+    lose_notes(network, 4);
 
     restore_log(network);
     assert_eq!(has_a_gap(send(network, "old", "witnessed", &[]))["lost"], 1);
@@ -202,7 +211,7 @@ fn an_attempt_that_the_log_has_lost_counts_while_anyone_remembers_it_and_against
     await_service(network);
     assert_eq!(send(network, "older", "logged", &[]).1["earlier"]["sessions"], 1);
     assert_eq!(has_a_gap(send(network, REPORTER, "at-home", &[]))["lost"], 1);
-    assert_eq!(has_a_gap(send(network, "older", "in-the-inbox", &[]))["lost"], 1);
+    assert_eq!(has_a_gap(send(network, "older", "in-the-inbox", &[]))["sessions"], 0);
     let newer = send(network, REPORTER, "newer", &[]);
     assert!(!newer.1["earlier"]["founded"].is_null(), "{newer:?}");
     is_a_first_attempt(newer);
@@ -267,6 +276,7 @@ fn an_attempt_in_a_shard_that_the_directory_has_forgotten_is_not_taken_for_none(
     })
     .unwrap();
     sending.interrupt();
+    lose_notes(network, 1);
     first_shard.iter().for_each(|name| network.start_node(name));
 
     for name in kill_all(network, "directory-") {
