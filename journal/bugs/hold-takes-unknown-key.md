@@ -13,4 +13,4 @@
 
 **Test.** The four in `cli/tests/orders/mistyped.rs`.
 
-**Cost.** A hold on a reporter waits up to 3 s for the directory. If she was revoked, it reads the list of sessions of every segment, which may need the archive. Nothing keeps a revoked anchor's name, so `disown` also asks for a key where the names differed.
+**Cost.** A hold on a reporter waits up to 3 s for the directory. If she was revoked, it reads the segments' lists of sessions until it finds her, which may need the archive. Nothing keeps a revoked anchor's name, so `disown` also asks for a key where the names differed.

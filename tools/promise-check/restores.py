@@ -37,7 +37,7 @@ class Restores(Faults):
         self.admin("revoke", revoked)
         self.admin("stories", narrowed, "--story", "other")
         self.admin("resurvey", "tower", PLACE, "--steady", str(self.rounds % 2 == 0).lower())
-        network.run("retention", "hold", f"case-{self.rounds}", *HELD, check=True)
+        network.run("retention", "hold", f"case-{self.rounds}", *HELD, "--unseen", check=True)
         if self.rounds == 1:
             add_shard(network, 7120)
 

@@ -145,7 +145,7 @@ class Check:
     def hold_and_prune(self) -> None:
         """The held story ends in a shard that is newer than the hold, and the last shard has nothing of it."""
         network, require = self.network, self.findings.require
-        network.run("retention", "hold", "case", "--story", "held", check=True)
+        network.run("retention", "hold", "case", "--story", "held", "--unseen", check=True)
         add_shard(network, 7120)
         self.send_across("warming", [], kill=False)
         self.send_across("held", SHARDS[0] + SHARDS[1], kill=False)

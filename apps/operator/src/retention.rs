@@ -7,14 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use alibi_base::{BadInput, PublicKey};
-use alibi_log::calls::{Doomed, FindPrunable, HeldSessions, Refusal, Reply, Retain, Retained, Spare};
+use alibi_log::calls::{Doomed, FindPrunable, HeldSessions, IdleHolds, Refusal, Reply, Retain, Retained, Spare};
 use alibi_log::{Filter, Hold, Pruned, is_archived};
 use alibi_records::receipts::Day;
 use alibi_records::roster::Role;
 use alibi_replica::Group;
 use alibi_rpc::Call;
 use anyhow::{Context, bail, ensure};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 use tokio::time::timeout;
 
 use crate::strays::{advice, started};
@@ -111,9 +111,10 @@ impl Retention<'_> {
         }
     }
 
-    pub async fn hold(&self, name: &str, filter: Filter) -> anyhow::Result<()> {
-        if let Some(keys) = &filter.clients {
-            self.check_reporters(keys.clone()).await?;
+    /// It must keep something that is known, unless the operator says that she means receipts as yet `unseen`.
+    pub async fn hold(&self, name: &str, filter: Filter, unseen: bool) -> anyhow::Result<()> {
+        if !unseen {
+            self.check_meant(&filter).await?;
         }
         let check = |_: &[Retained], holds: &Holds| match holds.get(name).and_then(|hold| hold.filter.as_ref()) {
             Some(held) if *held != filter => {
@@ -127,26 +128,47 @@ impl Retention<'_> {
         self.change(name, Some(filter.clone()), check).await
     }
 
-    /// A hold on a mistyped key would keep nothing. A reporter who was revoked is known by her receipts.
-    async fn check_reporters(&self, mut unknown: BTreeSet<PublicKey>) -> anyhow::Result<()> {
-        // The folder or the log may know her without the directory.
-        let _ = timeout(DIRECTORY_TIME, self.session.extract()).await;
-        if let Ok(table) = self.session.folder.table(&self.session.folder.orders()?.book) {
-            unknown.retain(|key| table.get(key).is_none_or(|member| member.role != Role::Client));
-        }
-        for key in unknown {
-            let hers = Filter { clients: Some([key].into()), from: Some(Day(0)), ..Filter::default() };
-            let call = HeldSessions { holds: vec![hers], after: None };
-            let found = join_all((0..self.shards.len()).map(|shard| self.call(shard, &call))).await;
-            if found.iter().flatten().all(Vec::is_empty) {
-                let unsure = || format!("nothing was held, since the log cannot say whether {key} has receipts");
-                found.into_iter().try_for_each(|sessions| sessions.map(drop)).with_context(unsure)?;
-                bail!(BadInput(format!(
-                    "nothing was held: no known reporter and no receipt has the key {key}; compare it with `alibi admin members`"
-                )));
+    /// A mistyped story, key or day would keep nothing. Each story and each key is checked by itself.
+    async fn check_meant(&self, hold: &Filter) -> anyhow::Result<()> {
+        let of_story = |story: &String| Filter { stories: Some([story.clone()].into()), ..hold.clone() };
+        let mut idle = match &hold.stories {
+            Some(stories) => stories.iter().map(of_story).collect(),
+            None => Vec::from_iter(hold.from.or(hold.to).map(|_| hold.clone())),
+        };
+        // A reporter who was revoked is known by her receipts.
+        let hers = |key| Filter { clients: Some([key].into()), ..Filter::default() };
+        idle.extend(self.unknown_reporters(hold.clients.clone().unwrap_or_default()).await?.into_iter().map(hers));
+        let mut unsure = None;
+        for shard in 0..self.shards.len() {
+            if idle.is_empty() {
+                break;
+            }
+            match self.call(shard, &IdleHolds(idle.clone())).await {
+                Ok(left) => idle = left,
+                Err(why) => unsure = Some(why),
             }
         }
-        Ok(())
+        let advice = "If it is meant as typed, add --unseen";
+        match (idle.first(), unsure) {
+            (None, _) => Ok(()),
+            (Some(_), Some(why)) => {
+                Err(why.context(format!("nothing was held, since the log cannot say what the hold keeps. {advice}")))
+            }
+            (Some(idle), None) => bail!(BadInput(format!(
+                "nothing was held: the log finds none when it looks for {idle}. Check each label, key and day. {advice}"
+            ))),
+        }
+    }
+
+    async fn unknown_reporters(&self, mut keys: BTreeSet<PublicKey>) -> anyhow::Result<BTreeSet<PublicKey>> {
+        if !keys.is_empty() {
+            // The folder or the log may know her without the directory.
+            let _ = timeout(DIRECTORY_TIME, self.session.extract()).await;
+            if let Ok(table) = self.session.folder.table(&self.session.folder.orders()?.book) {
+                keys.retain(|key| table.get(key).is_none_or(|member| member.role != Role::Client));
+            }
+        }
+        Ok(keys)
     }
 
     pub async fn release(&self, name: &str) -> anyhow::Result<()> {

@@ -288,7 +288,7 @@ async fn a_held_segment_that_one_shard_cannot_read_keeps_only_its_story_in_anoth
         room.save_session(room.session(identity.clone(), 1, story, never(&["RU"])), day.into()).await;
     }
     room.only_shards(&[0, 1], 9).await;
-    room.alibi(&format!("retention hold case --home operator --story sued --to {}", Day(today.0 + 1)), 0);
+    room.alibi(&format!("retention hold case --home operator --story sued --to {} --unseen", Day(today.0 + 1)), 0);
     let operator = alibi_operator::Folder::open(&room.rig.path().join("operator")).unwrap();
     let (operator, mut pruned) = (alibi_operator::Session::open(operator).unwrap(), 0);
     operator.retention().await.unwrap().prune(Day(today.0 + 9), None, |gone| pruned += gone.receipts).await.unwrap();

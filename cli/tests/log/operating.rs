@@ -14,7 +14,7 @@ async fn pruning_respects_holds_on_added_shards_and_leaves_old_proofs_standing()
     let mut room = Newsroom::start().await;
     room.rig.home("operator", &room.rig.operator).unwrap();
     let reporter = room.save_session(room.reporter("old", never(&["RU"])).await, 2).await;
-    room.alibi("retention hold case-7 --home operator --story sued", 0);
+    room.alibi("retention hold case-7 --home operator --story sued --unseen", 0);
     room.rig.add_shard(1).await.unwrap();
     room.save_session(room.session(reporter.identity.clone(), 1, "sued", never(&["RU"])), 3).await;
     assert_says(&room.alibi("audit --home editor --export all.jsonl", 0), "5 Proved");
@@ -22,7 +22,7 @@ async fn pruning_respects_holds_on_added_shards_and_leaves_old_proofs_standing()
     let tomorrow = Day(Day::of(SystemTime::now()).0 + 1);
     room.alibi("retention prune --home operator --before 2140-01-01", 2);
     room.alibi("retention prune --home editor --keep-days 30", 2);
-    room.alibi("retention hold case-7 --home operator --story other", 2);
+    room.alibi("retention hold case-7 --home operator --story other --unseen", 2);
     assert!(!room.alibi("retention prune --home operator --keep-days 30", 0).contains("pruned"));
     let operator = alibi_operator::Session::open(Folder::open(&room.rig.path().join("operator")).unwrap()).unwrap();
     let (operator, mut pruned) = (operator.retention().await.unwrap(), Vec::new());
@@ -146,6 +146,6 @@ async fn a_story_that_is_held_with_no_last_day_passes_its_audit_after_a_prune() 
     operator.retention().await.unwrap().prune(tomorrow, None, |_| ()).await.unwrap();
     assert_says(&room.alibi("audit --home editor --story sued", 0), "3 Proved");
     // Nothing shows what a later hold would have kept.
-    room.alibi("retention hold case-8 --home operator --story old", 0);
+    room.alibi("retention hold case-8 --home operator --story old --unseen", 0);
     assert_says(&room.alibi("audit --home editor --story sued --story old", 1), "were pruned");
 }

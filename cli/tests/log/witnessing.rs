@@ -12,8 +12,12 @@ async fn with_no_quorum_of_witnesses_claims_are_saved_and_nothing_else_is_confir
     room.alibi("retention hold first --home operator --story open", 0);
 
     room.rig.witnesses.remove(&1);
-    let mut hold =
-        room.rig.command().args("retention hold second --home operator --story late".split(' ')).spawn().unwrap();
+    let mut hold = room
+        .rig
+        .command()
+        .args("retention hold second --home operator --story late --unseen".split(' '))
+        .spawn()
+        .unwrap();
     let opening = late.open();
     // The second time, the shard has it already.
     for _ in 0..2 {

@@ -62,11 +62,20 @@ fn a_disowning_takes_no_name_that_a_revoked_anchor_may_have_had() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_hold_takes_no_mistyped_story() {
+fn a_hold_takes_no_mistyped_story() {
     let network = Network::start();
     network.join("ana");
     network.prove("ana", "harbour", "news");
     network.say("retention hold meant --story harbour").ok();
-    assert_ne!(network.say("retention hold slip --story harbuor").code, Some(0), "a known issue");
+    assert_ne!(network.say("retention hold slip --story harbuor").code, Some(0));
+    network.say("retention hold slip --story harbour --story harbuor").fails(2, "harbuor");
+
+    let today = Day::of(SystemTime::now());
+    let (ahead, behind) = (Day(today.0 + 365), Day(today.0 - 365));
+    for slip in [format!("--from {ahead}"), format!("--story harbour --from {ahead}"), format!("--to {behind}")] {
+        network.say(&format!("retention hold slip {slip}")).fails(2, "--unseen");
+    }
+    network.say(&format!("retention hold dated --story HARBOUR --from {behind} --to {ahead}")).ok();
+    let shown = network.say("retention hold coming --story election --unseen").ok();
+    assert!(shown.contains("election") && !shown.contains("slip"), "{shown}");
 }

@@ -112,7 +112,7 @@ async fn prune_hold_and_restore(names_groups: bool) {
         shard.call(&Retain::Prune(doomed), wait).await.unwrap().unwrap();
     }
     network.run(&["join", &invitation, "--home", "bo"]).ok();
-    assert!(network.say("retention hold later --story harbour").ok().contains("no receipts"));
+    assert!(network.say("retention hold later --story harbour --unseen").ok().contains("no receipts"));
 
     let [log, directory] = [("log", LOG_PORTS), ("directory", DIRECTORY_PORTS)]
         .map(|(program, ports)| ports.map(|port| format!("{program}-{port}")));

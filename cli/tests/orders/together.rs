@@ -98,8 +98,8 @@ fn each_pair_of_orders_about_a_hold_ends_as_if_one_came_first() {
         story(FOLDER)
     };
     let [a, b, release, prune]: [Model<Option<char>>; 4] = [
-        ("retention hold NAME --story a", |story| story.is_none_or(|it| it == 'a').then_some(Some('a'))),
-        ("retention hold NAME --story b", |story| story.is_none_or(|it| it == 'b').then_some(Some('b'))),
+        ("retention hold NAME --story a --unseen", |story| story.is_none_or(|it| it == 'a').then_some(Some('a'))),
+        ("retention hold NAME --story b --unseen", |story| story.is_none_or(|it| it == 'b').then_some(Some('b'))),
         ("retention release NAME", |story| story.map(|_| None)),
         ("retention prune --keep-days 365", |story| Some(*story)),
     ];
@@ -191,7 +191,7 @@ fn no_order_needs_a_tidy_folder_or_a_listed_relay_and_no_hold_the_directory() {
     network.say(&ban).ok();
 
     ["directory-7000", "directory-7002"].iter().for_each(|name| network.kill(name));
-    assert!(network.say("retention hold case-17 --story harbour").ok().contains("case-17"));
+    assert!(network.say("retention hold case-17 --story harbour --unseen").ok().contains("case-17"));
 }
 
 #[test]

@@ -265,11 +265,11 @@ fn a_bureau_that_is_down_holds_up_no_audit_of_a_new_shard_or_of_one_that_restart
 #[test]
 fn a_restore_says_that_it_lacks_a_hold_which_only_the_lost_disks_and_a_lost_folder_had() {
     let mut network = Network::start();
-    network.run(&["retention", "hold", "first", "--story", "sued"]).ok();
+    network.run(&["retention", "hold", "first", "--story", "sued", "--unseen"]).ok();
     network.run(&["admin", "backup", "backup"]).ok();
     let orders = network.path("alibi-network/orders");
     let old_orders = fs::read(&orders).unwrap();
-    network.run(&["retention", "hold", "second", "--story", "harbour"]).ok();
+    network.run(&["retention", "hold", "second", "--story", "harbour", "--unseen"]).ok();
     network.stop("log");
     let restore = ["admin", "restore", "backup", "--group", "log-0"];
     assert!(!network.run(&restore).ok().contains("had a hold"));

@@ -38,7 +38,7 @@ fn under_a_hold_a_bureau_that_is_down_stops_no_prune_and_a_shard_that_went_back_
     let mut network = Network::start();
     network.join("ana");
     network.prove("ana", "harbour", "hello");
-    network.run(&["retention", "hold", "case", "--story", "sued"]).ok();
+    network.run(&["retention", "hold", "case", "--story", "sued", "--unseen"]).ok();
     network.run(&["admin", "backup", "backup"]).ok();
     network.kill("endpoint-7400");
     network.stop("log").iter().for_each(|name| network.start_node(name));
@@ -57,7 +57,7 @@ fn a_backup_that_has_a_hold_which_the_shard_has_lost_is_not_overwritten() {
     let mut network = Network::start();
     network.run(&["admin", "backup", "older"]).ok();
     std::fs::copy(network.path("alibi-network/orders"), network.path("orders")).unwrap();
-    network.run(&["retention", "hold", "case", "--story", "harbour"]).ok();
+    network.run(&["retention", "hold", "case", "--story", "harbour", "--unseen"]).ok();
     network.add_editor("eve");
     network.run(&["admin", "backup", "newer"]).ok();
     network.stop("log");

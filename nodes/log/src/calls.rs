@@ -317,6 +317,17 @@ impl Call for HeldSessions {
     type Reply = Reply<Vec<SessionId>>;
 }
 
+/// From the operator to the leader: which of these holds would keep no receipt that the shard has?
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct IdleHolds(pub Vec<Filter>);
+
+impl Call for IdleHolds {
+    const NAME: &'static str = "log.idle";
+    const MAX_REQUEST: usize = HeldSessions::MAX_REQUEST;
+    const MAX_REPLY: usize = Self::MAX_REQUEST;
+    type Reply = Reply<Vec<Filter>>;
+}
+
 /// From the operator to the leader: which of these segments have no record of these sessions?
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Spare {

@@ -73,6 +73,24 @@ pub fn foreign_to(files: &Source, segment: &Segment, mut holds: Vec<Filter>) -> 
     Ok(holds)
 }
 
+/// Those of the holds that take no session of any segment. One that cannot be read matters only if any are left.
+pub fn idle(files: &Source, segments: &[Segment], mut holds: Vec<Filter>) -> io::Result<Vec<Filter>> {
+    let mut unread = None;
+    // The newest are on the disk.
+    for segment in segments.iter().rev().filter(|segment| segment.pruned.is_none()) {
+        let is_of_the_day = |hold: &Filter| with_eve(hold).takes_day(segment.day);
+        let of_the_day = Vec::from_iter(holds.iter().filter(|hold| is_of_the_day(hold)).cloned());
+        if of_the_day.is_empty() || unread.is_some() && files.is_away(&segment.runs_file()) {
+            continue;
+        }
+        match foreign_to(files, segment, of_the_day) {
+            Ok(foreign) => holds = holds.into_iter().filter(|hold| !is_of_the_day(hold)).chain(foreign).collect(),
+            Err(why) => unread = Some(why),
+        }
+    }
+    unread.filter(|_| !holds.is_empty()).map_or(Ok(holds), Err)
+}
+
 /// The sessions of this shard that an audit of a hold's dates follows beyond them, here and in every other shard.
 pub fn followed(files: &Source, segments: &[Segment], holds: &[Filter]) -> io::Result<BTreeSet<SessionId>> {
     let dated = Vec::from_iter(holds.iter().filter(|hold| hold.from.or(hold.to).is_some()).map(with_eve));

@@ -7,8 +7,9 @@ use alibi_base::PublicKey;
 use alibi_records::receipts::{Day, SessionId};
 use alibi_replica::Unavailable;
 
-use crate::calls::{Doomed, FindPrunable, HeldSessions, Refusal, Reply, Retain, Retained, Spare};
-use crate::keeping::{followed, older, unheld, without};
+use crate::Filter;
+use crate::calls::{Doomed, FindPrunable, HeldSessions, IdleHolds, Refusal, Reply, Retain, Retained, Spare};
+use crate::keeping::{followed, idle, older, unheld, without};
 use crate::machine::{Archival, Command, Log, Outcome};
 use crate::reading::{Reading, unavailable};
 use crate::store::{Segment, Source};
@@ -86,6 +87,10 @@ pub async fn held_sessions(log: Arc<Reading>, HeldSessions { holds, after }: Hel
     .await
 }
 
+pub async fn idle_holds(log: Arc<Reading>, IdleHolds(holds): IdleHolds) -> Reply<Vec<Filter>> {
+    search(&log, |_| (), move |files, segments, ()| idle(files, segments, holds)).await
+}
+
 pub async fn spare(log: Arc<Reading>, Spare { sessions, doomed }: Spare) -> Reply<Vec<Doomed>> {
     search(&log, |_| (), move |files, segments, ()| without(files, segments, doomed, &sessions)).await
 }
@@ -103,7 +108,7 @@ async fn search<A: Send + 'static, T: Send + 'static>(
     match found.await.map_err(io::Error::other).flatten() {
         Ok(found) => Ok(Ok(found)),
         Err(why) => {
-            tracing::warn!(%why, "cannot tell which segments are held, so none is pruned");
+            tracing::warn!(%why, "cannot tell which segments are held");
             Err(unavailable(&why))
         }
     }

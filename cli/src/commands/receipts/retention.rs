@@ -21,6 +21,9 @@ pub enum Command {
     Hold {
         /// What to call the hold, such as a case number
         name: String,
+        /// Take a story, key or days of which the log has no receipt yet
+        #[arg(long)]
+        unseen: bool,
         #[command(flatten)]
         operator: Operator,
         #[command(flatten)]
@@ -69,9 +72,9 @@ impl Command {
         let session = operator.connect()?;
         let log = match self {
             Self::Show { .. } => session.retention().await?,
-            Self::Hold { name, scope, .. } => {
+            Self::Hold { name, unseen, scope, .. } => {
                 let (filter, log) = (scope.filter()?, session.retention().await?);
-                log.hold(&name, filter).await?;
+                log.hold(&name, filter, unseen).await?;
                 log
             }
             Self::Release { name, .. } => {
