@@ -121,3 +121,29 @@ fn names_that_read_the_same_are_one_persons() {
     let members = network.run(&["admin", "members"]).ok();
     assert!(!members.contains("Zo"), "{members}");
 }
+
+#[test]
+fn a_pipe_into_post_is_never_dropped_and_a_scripts_own_input_is_left_alone() {
+    let network = Network::start();
+    network.join("ana");
+    fs::write(network.path("photo"), "a photo").unwrap();
+    let post = "post --home ana --story harbour --later photo";
+    let shell = |script: &str| {
+        let mut shell = std::process::Command::new("sh");
+        shell.args(["-c", &script.replace("POST", &format!("\"$0\" {post}")), env!("CARGO_BIN_EXE_alibi")]);
+        Ran::from(shell.current_dir(network.path("")).output().unwrap())
+    };
+    // The file is a sign that the pipe has its bytes, however busy the machine is.
+    let piped = "{ echo news; : > sent; } | { until [ -e sent ]; do sleep 0.01; done; rm sent; exec POST";
+    for rest in ["; }", " -m caption; }"] {
+        shell(&format!("{piped}{rest}")).fails(2, "would not be sent");
+    }
+    assert!(!network.path("ana/outbox").exists());
+    shell(&format!("{piped} -m -; }}")).ok();
+    shell("true | POST").ok();
+    let looped = shell("printf '1\\n2\\n3\\n' | while read -r line; do id=$(POST) && echo $line; done");
+    assert!(looped.err.contains("Standard input is not sent"), "{looped:?}");
+    assert_eq!(looped.ok(), "1\n2\n3\n");
+    let (pipe, _silent_writer) = std::io::pipe().unwrap();
+    Ran::from(network.command(&Vec::from_iter(post.split(' '))).stdin(pipe).output().unwrap()).ok();
+}

@@ -7,7 +7,10 @@ use alibi_base::{BadInput, Home};
 use alibi_parcel::{EMPTY_PIPE, MAX_MESSAGE_BYTES, Sources};
 use indicatif::{DecimalBytes, HumanCount};
 
-use super::strays;
+use super::strays::{self, Pipes, Unread};
+
+const UNREAD: &str = "what is on standard input would not be sent: give - as the message, or name /dev/stdin or the file \
+                      beside the others. To leave it out, add </dev/null";
 
 /// The message is on standard input if it is `-`, or if nothing at all was given.
 pub fn gather(message: Option<&str>, paths: &[PathBuf], home: &Home) -> Result<Sources, BadInput> {
@@ -18,10 +21,14 @@ pub fn gather(message: Option<&str>, paths: &[PathBuf], home: &Home) -> Result<S
         if bytes.is_empty() && message.is_some() {
             return Err(BadInput(format!("standard input: {EMPTY_PIPE}")));
         }
-    } else if strays::has_input_beside(paths, false).map_err(BadInput::new)? {
-        return Err(BadInput::new(
-            "the file on standard input would not be sent: give - as the message, or name that file beside the others",
-        ));
+    } else {
+        match strays::input_beside(paths, Pipes::Own).map_err(BadInput::new)? {
+            Unread::Something => return Err(BadInput::new(UNREAD)),
+            Unread::Perhaps if message.is_none() => {
+                eprintln!("Standard input is not sent; `--message -` would send it.")
+            }
+            Unread::Perhaps | Unread::Nothing => {}
+        }
     }
     Sources::gather(bytes, paths, home)
 }

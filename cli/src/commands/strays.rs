@@ -1,15 +1,17 @@
 //! Words and input that may not be what their sender meant to send. Every command that sends has these guards.
 
 use std::ffi::OsStr;
-use std::fs::File;
+use std::fs::{File, Metadata, metadata};
 use std::io::{Seek, stdin};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::process::parent_id;
 use std::path::{Path, PathBuf};
 
 use alibi_base::BadInput;
 use alibi_places::{parse_countries, possible_meanings};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::ioctl_fionread;
 
 use super::explain::PolicyArgs;
 
@@ -62,19 +64,42 @@ pub fn check_paths(paths: &[PathBuf], policy: &PolicyArgs) -> Result<(), BadInpu
     doubt.map_or(Ok(()), |doubt| Err(BadInput(format!("{doubt}, and not something to send: {advice}"))))
 }
 
-/// Whether standard input has something that none of these paths would read.
-///
-/// A pipe, or a file that has been read from, may be feeding a loop around this command. So a pipe counts only if asked,
-/// and then unless it has ended with nothing in it.
-pub fn has_input_beside(paths: &[PathBuf], even_in_a_pipe: bool) -> std::io::Result<bool> {
+/// What standard input has that a command would leave unread.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Unread {
+    Nothing,
+    /// It may be feeding a loop around this command, or may never come.
+    Perhaps,
+    Something,
+}
+
+/// Which pipes to wait for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pipes {
+    None,
+    /// One that is not the input of the program that started this one, as a loop's or a script's is.
+    Own,
+    All,
+}
+
+/// What standard input has that none of these paths would read. A file that has been read from is a loop's.
+pub fn input_beside(paths: &[PathBuf], pipes: Pipes) -> std::io::Result<Unread> {
     let mut input = File::from(stdin().as_fd().try_clone_to_owned()?);
     let about = input.metadata()?;
-    if paths.iter().flat_map(|path| path.metadata()).any(|it| (it.dev(), it.ino()) == (about.dev(), about.ino())) {
-        return Ok(false);
+    let is_it = |other: Metadata| (other.dev(), other.ino()) == (about.dev(), about.ino());
+    if paths.iter().flat_map(|path| path.metadata()).any(is_it) {
+        return Ok(Unread::Nothing);
     }
-    if (about.file_type().is_fifo() || about.file_type().is_socket()) && even_in_a_pipe {
-        let is_ready = poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&PIPE_PATIENCE))? > 0;
-        return Ok(!is_ready || rustix::io::ioctl_fionread(&input)? > 0);
+    if (about.file_type().is_fifo() || about.file_type().is_socket()) && pipes != Pipes::None {
+        let is_own = pipes == Pipes::All || metadata(format!("/proc/{}/fd/0", parent_id())).is_ok_and(|it| !is_it(it));
+        let is_silent = is_own && poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&PIPE_PATIENCE))? == 0;
+        // A listening socket has no count of bytes.
+        return Ok(match (ioctl_fionread(&input).is_ok_and(|bytes| bytes > 0), is_own) {
+            (true, true) => Unread::Something,
+            (false, _) if !is_silent => Unread::Nothing,
+            _ => Unread::Perhaps,
+        });
     }
-    Ok(about.is_file() && about.len() > 0 && input.stream_position()? == 0)
+    let is_unread = about.is_file() && about.len() > 0 && input.stream_position()? == 0;
+    Ok(if is_unread { Unread::Something } else { Unread::Nothing })
 }

@@ -9,7 +9,7 @@ use alibi_parcel::OwnKey;
 use alibi_protocol::service::MAX_BODY_BYTES;
 
 use crate::commands::explain::PolicyArgs;
-use crate::commands::strays;
+use crate::commands::strays::{self, Pipes, Unread};
 
 pub fn read(typed: Option<&str>, policy: &PolicyArgs, sender: &Reporter) -> Result<Vec<u8>, BadInput> {
     let mut body = typed.unwrap_or_default().as_bytes().to_vec();
@@ -31,10 +31,10 @@ pub fn read(typed: Option<&str>, policy: &PolicyArgs, sender: &Reporter) -> Resu
 
 fn refuse_a_stray_word(text: &str, policy: &PolicyArgs) -> Result<(), BadInput> {
     let is_policy = |word: &String| policy.list_in(word).is_some() || policy.area_in(word).is_some();
-    let may_be_policy = strays::words_before(text).iter().any(is_policy);
+    let pipes = if strays::words_before(text).iter().any(is_policy) { Pipes::All } else { Pipes::None };
     let other = match strays::as_policy(text.as_ref(), policy, |_| Path::new(text).is_file()) {
         Some(doubt) => doubt,
-        None if strays::has_input_beside(&[], may_be_policy).map_err(BadInput::new)? => {
+        None if strays::input_beside(&[], pipes).map_err(BadInput::new)? != Unread::Nothing => {
             "it may be the file or pipe on standard input".into()
         }
         None => return Ok(()),
