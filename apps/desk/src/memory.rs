@@ -7,6 +7,7 @@ use alibi_log::deliveries::{Delivery, ReadDeliveries};
 use alibi_log::{Filter, Shards};
 use alibi_protocol::mail::ItemId;
 use alibi_protocol::upload::UploadId;
+use alibi_records::receipts::tree::TreeHead;
 use alibi_records::receipts::{Day, ItemMark, MOST_ATTEMPTS, SessionId, story_key};
 use alibi_records::word::Word;
 use anyhow::Context;
@@ -37,9 +38,10 @@ pub struct SetAside {
 pub struct Memory {
     /// Hers, when she read the log.
     stories: Option<Vec<String>>,
-    /// For each shard, its epoch and where to read on. Release 0.7.0 took no attempts from what it had `read`.
-    #[serde(default, rename = "read_for_attempts")]
-    read: BTreeMap<u16, (String, u64)>,
+    /// For each shard, its epoch, where to read on, and the tree in which that was. Release 0.7.0 took no attempts
+    /// from what it had `read`.
+    #[serde(default, rename = "places")]
+    read: BTreeMap<u16, (String, u64, Option<TreeHead>)>,
     /// Each item's sessions, with the day of the latest opening.
     #[serde(default)]
     attempts: BTreeMap<ItemMark, BTreeMap<SessionId, Day>>,
@@ -119,14 +121,15 @@ impl Memory {
         for shard in shards.numbers() {
             // A restored shard has other records at the same places.
             let epoch = shards.register(shard).map(|held| held.epoch.to_string()).unwrap_or_default();
-            let kept = self.read.remove(&shard).filter(|(read_in, _)| *read_in == epoch);
-            self.read.insert(shard, kept.unwrap_or((epoch, 0)));
+            let kept = self.read.remove(&shard).filter(|(read_in, ..)| *read_in == epoch);
+            self.read.insert(shard, kept.unwrap_or((epoch, 0, None)));
         }
         let filter = &Filter { stories: stories.map(|given| given.iter().cloned().collect()), ..Filter::default() };
         let learned = &std::sync::Mutex::new((&mut self.delivered, &mut self.attempts, &mut self.delivering));
-        let reads = self.read.range_mut(shards.numbers()).map(|(shard, (_, from))| async move {
+        let reads = self.read.range_mut(shards.numbers()).map(|(shard, (_, from, seen))| async move {
             loop {
-                let found = shards.read(*shard, &ReadDeliveries { filter: filter.clone(), from: *from }).await?;
+                let ask = ReadDeliveries { filter: filter.clone(), from: *from, seen: *seen };
+                let found = shards.read(*shard, &ask).await?;
                 let by_id = found.deliveries.into_iter().map(|it| (ItemId::new(&it.sender, it.item), it));
                 let (delivered, attempts, delivering) = &mut *learned.lock().expect("nothing panics");
                 delivered.extend(by_id);
@@ -136,7 +139,7 @@ impl Memory {
                 for (item, session) in found.delivering {
                     delivering.entry(item).or_default().insert(session);
                 }
-                *from = found.next;
+                (*from, *seen) = (found.next, Some(found.tree));
                 if found.is_last {
                     return Ok(());
                 }

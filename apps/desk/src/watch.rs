@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use alibi_base::{Hash, PublicKey};
 use alibi_log::Shards;
 use alibi_log::activity::{Activity, ReadActivity};
+use alibi_records::receipts::tree::TreeHead;
 use alibi_records::receipts::{Circuits, Day};
 use anyhow::{Context, anyhow};
 use futures_util::future::join_all;
@@ -68,6 +69,9 @@ impl Current {
 struct Kept {
     /// For each shard, its epoch and where to read on.
     read: BTreeMap<u16, (String, u64)>,
+    /// The tree in which that place was taken. Release 0.7.0 kept none.
+    #[serde(default)]
+    seen: BTreeMap<u16, Option<TreeHead>>,
     /// The day on which each was last read to its end. A shard that is restored or new is read from there.
     #[serde(default)]
     read_on: BTreeMap<u16, Day>,
@@ -144,8 +148,9 @@ impl Watch {
         loop {
             let (began, read) = (Instant::now(), self.state.borrow().kept.read.get(&shard).cloned());
             let from = read.filter(|(read_in, _)| *read_in == epoch).map(|(_, from)| from);
+            let seen = from.and(self.state.borrow().kept.seen.get(&shard).copied().flatten());
             let asked_ms = unix_ms(SystemTime::now());
-            let told = timeout(ANSWER_TIME, shards.read(shard, &ReadActivity { from, since })).await;
+            let told = timeout(ANSWER_TIME, shards.read(shard, &ReadActivity { from, seen, since })).await;
             let told = told.unwrap_or_else(|_| Err(anyhow!("log shard {shard} does not answer")));
             match self.note(Part::Shard(shard), told.context("Alerts will be late")) {
                 Some(activity) => {
@@ -176,6 +181,9 @@ impl Watch {
         let (now_ms, mut has_news) = (unix_ms(SystemTime::now()), !activity.shifts.is_empty());
         self.state.send_modify(|State { kept, stories, names, current, .. }| {
             let name = |key: &PublicKey| names.get(key).cloned().unwrap_or_else(|| format!("reporter {key:.12}"));
+            if activity.is_anew {
+                current.0.remove(&shard);
+            }
             let is_live = current.hear(shard, activity.is_last, asked_ms, now_ms);
             for ((_, key), found) in &activity.shifts {
                 kept.alerts.add(Alert::new(found, name(key), now_ms, is_live));
@@ -190,6 +198,7 @@ impl Watch {
                 has_news |= kept.read_on.insert(shard, today) != Some(today);
             }
             kept.read.insert(shard, (epoch.into(), activity.next));
+            kept.seen.insert(shard, activity.tree);
         });
         if activity.has_delivery {
             self.delivered.notify_one();

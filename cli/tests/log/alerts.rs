@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use alibi_records::receipts::{Run, Shift};
+use alibi_records::receipts::{Context, ItemTag, Run, Shift};
 use serde_json::Value;
 
 use super::browser::{Browser, Running};
@@ -153,4 +153,72 @@ async fn miss_a_shift_in_a_new_shard() {
     }
     let _running = desk(&room, "editor");
     alerts_until(&room, "editor", 50_000).await;
+}
+
+impl Newsroom {
+    /// Stops the shard and the witnesses, does something with each one's disk and a place for a copy, and starts them.
+    async fn with_the_shards_disks(&mut self, change: impl Fn(&Path, &Path)) {
+        self.rig.logs.clear();
+        self.rig.witnesses.clear();
+        let replicas = (0..alibi_logbench::REPLICAS).map(|number| self.rig.log_home(0, number));
+        for home in replicas.chain((0..WITNESSES).map(|number| self.rig.witness_home(number))) {
+            change(&home.data(), &home.path().join("old-disk"));
+        }
+        (0..WITNESSES).for_each(|number| self.rig.start_witness(number).unwrap());
+        (0..alibi_logbench::REPLICAS).for_each(|number| self.rig.start_log(0, number).unwrap());
+        let submitter = eventually("a submitter", async || self.rig.submitter(&self.endpoint.0).await.ok()).await;
+        self.submitter = submitter.unwrap();
+    }
+
+    /// Has a desk read a history that the shard then loses with its witnesses, and grows the next past that one's end.
+    async fn go_back_behind(&mut self, read: impl AsyncFnOnce(&Self), next: impl AsyncFnOnce(&Self, Identity)) {
+        let ana = self.reporter("harbour", never(&["RU"])).await.identity;
+        let grow = async |room: &Self, sessions: usize| {
+            for _ in 0..sessions {
+                room.save_session(room.session(ana.clone(), 0, "harbour", never(&["RU"])), 1).await;
+            }
+        };
+        let copy = |data: &Path, old: &Path| _ = Command::new("cp").arg("-r").args([data, old]).status().unwrap();
+        self.with_the_shards_disks(copy).await;
+        grow(self, 25).await;
+        read(self).await;
+        let put_back = |data: &Path, old: &Path| fs::remove_dir_all(data).and_then(|()| fs::rename(old, data)).unwrap();
+        self.with_the_shards_disks(put_back).await;
+        next(self, ana.clone()).await;
+        grow(self, 30).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_desk_raises_a_shift_that_a_shard_saved_behind_its_place_after_going_back() {
+    let mut room = Newsroom::start().await;
+    let read = async |room: &Newsroom| {
+        shift(room, "first", 40_000).await;
+        let (_running, kept) = (desk(room, "editor"), room.rig.path().join("editor/data/desk/alerts.json"));
+        eventually("its place", async || fs::read_to_string(&kept).ok()?.find("during_us")).await.unwrap();
+    };
+    let next =
+        async |room: &Newsroom, ana| _ = shift_of(room, room.session(ana, 0, "next", never(&["RU"])), 50_000).await;
+    room.go_back_behind(read, next).await;
+    let _running = desk(&room, "editor");
+    alerts_until(&room, "editor", 50_000).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_desk_learns_of_a_delivery_that_a_shard_saved_behind_its_place_after_going_back() {
+    let mut room = Newsroom::start().await;
+    let fetch = |room: &Newsroom| room.alibi("desk fetch --home editor --out items", 1);
+    let mut id = None;
+    let next = async |room: &Newsroom, ana: Identity| {
+        let (item, plain) = (ItemTag([7; 16]), room.session(ana.clone(), 0, "harbour", never(&["RU"])));
+        id = Some(alibi_protocol::mail::ItemId::new(&ana.public(), item));
+        let Context { session, policy, hops, .. } = Context::clone(plain.context());
+        let sender =
+            Reporter::new(ana, Session { item: Some(item), ..session }, policy, hops, &room.endpoint.1).unwrap();
+        room.save(&sender.open()).await;
+        room.save(&Signed { run: Run::delivery(&sender.identity, sender.context().hash()), ..sender.open() }).await;
+    };
+    room.go_back_behind(async |room| _ = fetch(room), next).await;
+    fetch(&room);
+    assert_says(&room.file("editor/data/desk/memory.json"), &id.unwrap().to_string());
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alibi_base::PublicKey;
+use alibi_records::receipts::tree::TreeHead;
 use alibi_records::receipts::{Body, Context, Day, Shift, Times};
 use alibi_records::roster::Role;
 use alibi_rpc::Call;
@@ -15,7 +16,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Filter;
 use crate::calls::{Read, Reply, Stored};
-use crate::machine::Log;
 use crate::reading::{Reading, narrow};
 use crate::store::{TILE_LEAVES, View};
 
@@ -31,6 +31,8 @@ const MOST_CIRCUITS: usize = 200;
 pub struct ReadActivity {
     /// The `next` of an earlier reply in this epoch. `None` is the start of the day `since`, or else of the shard's present day.
     pub from: Option<u64>,
+    /// That reply's `tree`. If the shard has lost it, `from` counts as `None`.
+    pub seen: Option<TreeHead>,
     pub since: Option<Day>,
 }
 
@@ -53,7 +55,10 @@ pub struct Activity {
     pub shifts: Vec<(Byline, (Context, Day, Shift))>,
     /// Whether a sender has said that an item is stored.
     pub has_delivery: bool,
+    /// Whether it begins at a day's start, and so may tell of old things.
+    pub is_anew: bool,
     pub next: u64,
+    pub tree: Option<TreeHead>,
     /// Whether that was all that had been saved before the call.
     pub is_last: bool,
     /// The shard's date as the call began, if its replicas agree on one.
@@ -84,15 +89,15 @@ fn has_room<K: Ord, V>(table: &BTreeMap<K, V>, key: &K, most: usize) -> bool {
 }
 
 pub(crate) async fn read(log: Arc<Reading>, reader: PublicKey, role: Role, asked: ReadActivity) -> Reply<Activity> {
-    let today = log.calendar.today().await;
-    let first =
-        asked.from.is_none().then(|| today.clone().map(|day| day.min(asked.since.unwrap_or(day)))).transpose()?;
+    let (today, share) = (log.calendar.today().await, log.share_of(reader).acquire_owned().await);
+    let (tree, is_kept) = log.tree_after(asked.seen).await?;
+    let from = asked.from.filter(|_| is_kept);
+    let first = from.is_none().then(|| today.clone().map(|day| day.min(asked.since.unwrap_or(day)))).transpose()?;
     let filter = match narrow(Filter { from: first, ..Filter::default() }, reader, &role) {
         Ok(scope) => scope,
         Err(refusal) => return Ok(Err(refusal)),
     };
-    let share = log.share_of(reader).acquire_owned().await;
-    let (size, from) = (log.replica.read(Log::tree).await?.size, asked.from.unwrap_or(0));
+    let (size, from, is_anew) = (tree.size, from.unwrap_or(0), from.is_none());
     let search = move |view: &mut View| {
         // A search starts at a tile's first leaf.
         let (_share, began, mut leaf, mut found) =
@@ -109,7 +114,7 @@ pub(crate) async fn read(log: Arc<Reading>, reader: PublicKey, role: Role, asked
             leaf = view.find(is_wanted, &filter, leaf..size, |context, day, it| found.take(context, day, it))?;
         }
         let next = leaf.max(from).min(end.get());
-        Ok(Activity { next, is_last: next == size, today: today.ok(), ..found })
+        Ok(Activity { is_anew, next, tree: Some(tree), is_last: next == size, today: today.ok(), ..found })
     };
     log.with_view(size, search).await
 }

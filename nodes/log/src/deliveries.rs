@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alibi_base::PublicKey;
+use alibi_records::receipts::tree::TreeHead;
 use alibi_records::receipts::{Attempt, Body, Context, Day, ItemTag};
 use alibi_records::roster::Role;
 use alibi_rpc::Call;
@@ -12,7 +13,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Filter;
 use crate::calls::{AskScope, Read, Reply};
-use crate::machine::Log;
 use crate::reading::Reading;
 use crate::store::{TILE_LEAVES, View};
 
@@ -25,6 +25,8 @@ pub struct ReadDeliveries {
     pub filter: Filter,
     /// 0, or the `next` of an earlier reply in this epoch.
     pub from: u64,
+    /// That reply's `tree`. If the shard has lost it, `from` counts as 0.
+    pub seen: Option<TreeHead>,
 }
 
 impl Call for ReadDeliveries {
@@ -43,6 +45,7 @@ pub struct Deliveries {
     /// Those of them that ended in a delivery.
     pub delivering: Vec<Attempt>,
     pub next: u64,
+    pub tree: TreeHead,
     /// Whether that was all that had been saved before the call.
     pub is_last: bool,
 }
@@ -62,10 +65,12 @@ pub(crate) async fn read(log: Arc<Reading>, reader: PublicKey, role: Role, asked
             Ok((scope, _)) => scope,
             Err(refusal) => return Ok(Err(refusal)),
         };
+    let (tree, is_kept) = log.tree_after(asked.seen).await?;
+    let from = if is_kept { asked.from } else { 0 };
     // A search starts at a tile's first leaf, and the last tile may yet grow.
-    let (size, tile_of) = (log.replica.read(Log::tree).await?.size, |leaf| leaf - leaf % TILE_LEAVES);
+    let (size, tile_of) = (tree.size, |leaf| leaf - leaf % TILE_LEAVES);
     let search = move |view: &mut View| {
-        let (began, mut leaf, mut deliveries) = (Instant::now(), tile_of(asked.from), Vec::new());
+        let (began, mut leaf, mut deliveries) = (Instant::now(), tile_of(from), Vec::new());
         let (mut attempts, mut delivering) = (Vec::new(), Vec::new());
         while leaf < size && began.elapsed() < READING_TIME {
             leaf = view.find(
@@ -81,7 +86,7 @@ pub(crate) async fn read(log: Arc<Reading>, reader: PublicKey, role: Role, asked
                 },
             )?;
         }
-        Ok(Deliveries { deliveries, attempts, delivering, next: tile_of(leaf.min(size)), is_last: leaf >= size })
+        Ok(Deliveries { deliveries, attempts, delivering, next: tile_of(leaf.min(size)), tree, is_last: leaf >= size })
     };
     log.with_view(size, search).await
 }

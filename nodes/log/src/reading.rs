@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use alibi_base::{Hash, Identity, PublicKey};
 use alibi_directory::Follower;
 use alibi_records::Network;
-use alibi_records::receipts::tree::Nodes;
+use alibi_records::receipts::tree::{Nodes, TreeHead};
 use alibi_records::receipts::{Checkpoint, Permit};
 use alibi_records::roster::Role;
 use alibi_replica::{Phase, Replica, Unavailable};
@@ -120,6 +120,19 @@ impl Reading {
             return Ok(Err(Refusal::OutOfRange));
         }
         self.with_view(new, move |view| Ok((view.root(0..old)?, view.consistency(old, new)?))).await
+    }
+
+    /// The present tree, and whether a place that a reader took in the tree she has `seen` is still the same place.
+    ///
+    /// A shard that goes back with its witnesses keeps its epoch, and saves other records where it had the lost ones.
+    pub(crate) async fn tree_after(&self, seen: Option<TreeHead>) -> Result<(TreeHead, bool), Unavailable> {
+        let tree = self.replica.read(Log::tree).await?;
+        let Some(seen) = seen.filter(|seen| seen.size < tree.size) else {
+            return Ok((tree, seen.is_none_or(|seen| seen == tree)));
+        };
+        // If the end of her tree is pruned, reading again costs little.
+        let root = self.with_view(tree.size, move |view| view.root(0..seen.size)).await?;
+        Ok((tree, root.is_ok_and(|root| root == seen.root)))
     }
 
     pub async fn scope(
