@@ -8,7 +8,7 @@
 
 **Fix.** When two policies have too many discs together, some discs grow to take in their neighbours. The page's search for hosts uses the same rule.
 
-If the two together forbid every bureau, the question is still not asked: either policy alone would let it cross what the other forbids. `unjudged` in `--json` and the page then say so, and name the items.
+If the two together forbid every bureau, the question is still not asked: either policy alone would let it cross what the other forbids. `unjudged` in `--json` and the page then say so, and name the items. [`outbox` fails](unjudged-item-passes-outbox.md).
 
 **Test.** `two_full_areas_make_a_policy_that_covers_both_and_little_else`.
 

@@ -185,7 +185,21 @@ fn a_sender_learns_of_the_disowning_of_an_item_that_left_her_outbox_under_releas
     assert_eq!(ids(&room.until("outbox --home ana", |told| told["unjudged"].is_null())["fallen"]), [""; 0]);
 }
 
-/// The question would cross what she now forbids, so only `unjudged` says that it was not asked.
+#[test]
+fn the_outbox_fails_while_it_cannot_ask_whether_the_proofs_of_a_fetched_item_hold() {
+    let mut room = Newsroom::start();
+    rest_on_the_tower(&mut room);
+    let item = hand_over_news(&room);
+    room.run("settings --home ana --never FR").ok();
+    disown_the_tower(&room);
+    room.run("outbox --home ana").fails(1, &format!("{item:.8}"));
+    room.run("outbox --home ana --list").ok();
+    room.until("replies --home ana --never NZ", |told| ids(&told["fallen"]) == [&*item]);
+    room.run(&format!("outbox --home ana --remove {item:.8}")).ok();
+    room.run("outbox --home ana").ok();
+}
+
+/// The question would cross what she now forbids, so `outbox` can only fail, and say that it was not asked.
 #[test]
 #[should_panic(expected = "a known issue")]
 fn known_issue_a_sender_learns_of_a_disowning_although_her_policy_can_no_longer_be_proved() {

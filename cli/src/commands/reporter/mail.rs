@@ -20,6 +20,8 @@ use crate::commands::letters::{self, files_in_words, plain, time_in_words};
 
 const UNASKED: &str =
     "asking after stored items has stopped at your --stop-after; `alibi outbox --resume` lets it go on";
+const UNJUDGED: &str = "every item is delivered, but the proofs of some that editors have may have fallen; \
+                        `alibi outbox --remove ITEM` ends the asking about one";
 
 #[derive(clap::Args)]
 #[command(mut_arg("story", |story| story.required(true).help("The story, whose editors get the item")))]
@@ -141,7 +143,7 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
     if sends && tended.is_ok() && !has_stopped {
         unjudged = Fetched::of(&reporter).judge(&Terminal::new(&asked.way_in)?).await.err();
     }
-    let listing = outbox.list()?;
+    let (listing, is_judged) = (outbox.list()?, unjudged.is_none());
     asked.json.note(json!({ "items": Vec::from_iter(listing.items.iter().map(in_json)) }));
     if !asked.json.wanted {
         listing.items.iter().for_each(|item| println!("{}", in_words(item)));
@@ -160,6 +162,7 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
     anyhow::ensure!(!has_stopped, UNASKED);
     anyhow::ensure!(is_well, "not every bureau has said whether it still has your items");
     anyhow::ensure!(!sends || listing.items.iter().all(|item| !item.is_unjudged), Unjudged);
+    anyhow::ensure!(is_judged, UNJUDGED);
     Ok(ExitCode::SUCCESS)
 }
 

@@ -79,7 +79,8 @@ impl<'a> Fetched<'a> {
     /// Asks her usual bureau for the operator's disownings, and holds the items to them.
     pub async fn judge(&self, host: &impl Host) -> anyhow::Result<()> {
         self.note_released().context(UNASKED)?;
-        if self.notes()?.is_empty() {
+        let notes = self.notes()?;
+        if notes.is_empty() {
             return Ok(());
         }
         let learn = async {
@@ -88,7 +89,7 @@ impl<'a> Fetched<'a> {
                 // It may be the very one that was disowned, or one that her items never used.
                 Err(why) if roster::may_have_left(&why) || why.is::<roster::OwnForbidden>() => {
                     let mut careful = profile.clone();
-                    for own in self.notes()?.iter().flat_map(|note| read(&self.path_of(note))) {
+                    for own in notes.iter().flat_map(|note| read(&self.path_of(note))) {
                         super::forbid_also(&mut careful.policy, &own);
                     }
                     roster::learn(self.reporter, careful, host).await?
@@ -97,7 +98,7 @@ impl<'a> Fetched<'a> {
             };
             anyhow::Ok((roster.disownings, profile))
         };
-        match learn.await.context(UNASKED)? {
+        match learn.await.context(self.named(&notes)).context(UNASKED)? {
             (Some(disownings), profile) => self.heed(disownings, profile, host).await,
             (None, _) => Ok(()),
         }
@@ -122,8 +123,7 @@ impl<'a> Fetched<'a> {
             }
         }
         for (policy, notes) in groups {
-            let named =
-                Vec::from_iter(notes.iter().take(MOST_NAMED).map(|note| format!("{:.8}", self.id_of(note)))).join(", ");
+            let named = self.named(&notes);
             let (profile, ask) = (Profile { policy, ..profile.clone() }, |line| self.ask(line, notes, disownings));
             outcome = roster::at_any_bureau(self.reporter, profile, host, ask).await.context(named).and(outcome);
             if outcome.as_ref().is_err_and(|why| why.is::<Spent>()) {
@@ -193,6 +193,10 @@ impl<'a> Fetched<'a> {
         let mut notes = Vec::from_iter(entries.iter().filter_map(|it| Note::parse(it.file_name().to_str()?)));
         notes.sort_by_key(|note| Reverse(note.posted_ms));
         Ok(notes)
+    }
+
+    fn named(&self, notes: &[Note]) -> String {
+        Vec::from_iter(notes.iter().take(MOST_NAMED).map(|note| format!("{:.8}", self.id_of(note)))).join(", ")
     }
 
     fn id_of(&self, note: &Note) -> ItemId {
