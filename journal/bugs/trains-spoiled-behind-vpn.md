@@ -18,4 +18,7 @@ One that is told to listen on a public address, and whose machine translates eve
 **Cost.** One system call for each packet, in an endpoint's calls to the log and in a fast relay with the default `--listen` too. That was not measured.
 
 **Behind 1:1 NAT.** The independent test of that fix found that a relay still sent trains if `--listen` named a public address that it could not bind. It now goes by the address that it did bind.
-An endpoint behind such NAT into a TUN device still sends them: 10 MB took about 40 s, against 3 to 5 s. That is open. No mend was tried; the likely one is that no socket whose bind fell back sends trains, QUIC's included.
+An endpoint or replica behind such NAT into a TUN device still sent them: 10 MB took about 40 s, against 3 to 5 s.
+So now no socket that is bound to every address sends trains, QUIC's included. That one rule covers callers, and every bind that fell back. The same upload took 5 s, all Proved, with no wrong checksum.
+
+Its tests are `so_does_one_that_could_not_bind_its_address_alone_or_in_a_group` and `nor_does_one_that_could_not_bind_its_address`. It costs every node in a cloud with 1:1 NAT a system call for each packet, which was not measured.

@@ -21,7 +21,7 @@ pub fn bind(address: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
     let socket = TokioRuntime.wrap_udp_socket(udp::open(address, false)?)?;
     Ok(match Seam::current() {
         Some(seam) => Arc::new(BehindSeam { seam: seam.attach(socket.local_addr()?), socket }),
-        None if udp::is_callers(address) => Arc::new(WithoutTrains(socket)),
+        None if udp::may_be_behind_nat(socket.local_addr()?) => Arc::new(WithoutTrains(socket)),
         None => socket,
     })
 }

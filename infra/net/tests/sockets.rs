@@ -45,6 +45,21 @@ fn a_callers_socket_hands_over_each_packet_alone_even_on_a_new_port() {
     }
 }
 
+/// No machine has this address, so the bind falls back as it does behind 1:1 NAT.
+#[test]
+fn so_does_one_that_could_not_bind_its_address_alone_or_in_a_group() {
+    let (public, receiver) = ("192.0.2.1:0".parse().unwrap(), loopback());
+    let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
+    for sender in Socket::bind_group(public, 2).unwrap().into_iter().chain([Socket::bind(public).unwrap()]) {
+        (0..3).for_each(|_| outbox.push(receiver.local_addr(), None, 0, &[7; 1200]));
+        sender.send(&mut outbox);
+        for _ in 0..3 {
+            assert!(receiver.doze(&mut inbox, PATIENCE.unwrap()).unwrap());
+            assert_eq!(inbox.datagrams().count(), 1);
+        }
+    }
+}
+
 #[test]
 fn each_wake_ends_an_endless_wait() {
     let socket = loopback();

@@ -233,6 +233,11 @@ async fn a_port_that_is_only_for_calling_sends_no_trains() {
 }
 
 #[tokio::test]
+async fn nor_does_one_that_could_not_bind_its_address() {
+    assert_eq!(alibi_net::quic::bind("192.0.2.1:0".parse().unwrap()).unwrap().max_transmit_segments(), 1);
+}
+
+#[tokio::test]
 async fn a_download_times_out_only_once_its_line_brings_nothing() {
     let (server, client, patience) = (node(1), node(2), Duration::from_secs(2));
     serve_fill(&server, |_| true);

@@ -73,7 +73,7 @@ impl Socket {
 
     /// Binds behind the given seam, whatever the environment says.
     pub fn bind_behind(address: SocketAddr, seam: Option<Seam>) -> io::Result<Self> {
-        Ok(Self { sends_trains: !is_callers(address), ..Self::new(open(address, false)?, seam)? })
+        Self::new(open(address, false)?, seam)
     }
 
     /// Binds `count` sockets to one address, one for each thread. A peer's packets always reach the same one,
@@ -104,7 +104,7 @@ impl Socket {
             seam,
             waker: OnceLock::new(),
             blocks_ms: AtomicU32::new(0),
-            sends_trains: true,
+            sends_trains: !may_be_behind_nat(address),
         })
     }
 
@@ -236,9 +236,9 @@ pub fn every_address(like: SocketAddr) -> IpAddr {
     if like.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
 }
 
-/// Whether a socket that is bound so is only for calling others, and so may be a laptop's. It sends [no trains](Socket::without_trains).
-pub(crate) fn is_callers(address: SocketAddr) -> bool {
-    address.ip().is_unspecified() && address.port() == 0
+/// A socket on every address is a caller's, or its [bind fell back](open). It sends [no trains](Socket::without_trains).
+pub(crate) fn may_be_behind_nat(bound: SocketAddr) -> bool {
+    bound.ip().is_unspecified()
 }
 
 /// What a node must say if its address is on none of the host's interfaces. It cannot refuse, since NAT looks the same.
