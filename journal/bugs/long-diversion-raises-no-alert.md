@@ -8,7 +8,7 @@ desks that slept for 20 to 80 s raised a signed shift within a second of waking,
 **Cause.** A probe under `echo` leaves only on a cue that comes in time. So a circuit that had turned very slow gave no timing, and was soon closed as dead.
 
 **Fix.** Such a circuit gets a *look*: a probe that waits for no cue, and is timed by her own clock. No proof rests on one. It gets more only while their times agree.
-One that is taken for dead ends its payload as before, and stays open for its looks, each of which waits 5 s.
+One that is taken for dead ends its payload as before, and stays open for its looks, each of which waited 5 s, and [now 30 s](very-long-delay-raises-no-alert.md).
 
 **Tests.** `a_delay_that_is_longer_than_a_circuit_waits_for_its_cues_reaches_the_log`, `so_does_one_for_which_the_circuit_is_taken_for_dead`. On real processes, all eight diversions of 300 to 2,000 ms raised alerts.
 

@@ -86,14 +86,24 @@ fn a_delay_that_is_longer_than_a_circuit_waits_for_its_cues_reaches_the_log() {
     }
 }
 
-/// A look is given up sooner, so the circuit passes for a silent one.
 #[test]
-#[should_panic(expected = "no shift")]
-fn known_issue_so_does_a_steady_one_of_six_seconds() {
+fn so_does_a_steady_one_of_six_seconds() {
     let mut world = world(0, 80.0, LastMile::default(), &[600.0]);
     let delay = |(at_s, ms)| Event { at_s, action: Action::Delay { node: Node::Endpoint(0), ms } };
     world.events = [(15.0, 6_000.0), (55.0, 0.0)].map(delay).into();
     assert_all_shift(&world);
+}
+
+#[test]
+fn so_does_one_of_up_to_half_a_minute_on_either_link() {
+    let links: [&[Node]; 2] = [&[Node::Client(0), Node::Client(1)], &[Node::Endpoint(0)]];
+    for (ms, nodes) in [9_000.0, 27_000.0].into_iter().flat_map(|ms| links.map(|nodes| (ms, nodes))) {
+        let end_s = 25.0 + 4.0 * ms / 1e3;
+        let mut world = world(1, end_s + 50.0, LastMile::default(), &[600.0]);
+        let delay = |(at_s, ms)| nodes.iter().map(move |&node| Event { at_s, action: Action::Delay { node, ms } });
+        world.events = [(15.0, ms), (end_s, 0.0)].into_iter().flat_map(delay).collect();
+        assert_all_shift(&world);
+    }
 }
 
 #[test]
@@ -200,6 +210,29 @@ fn known_issue_every_diversion_on_a_mobile_link_reaches_the_log() {
 fn an_hour_of_wifi_stalls_is_no_shift() {
     let (too_slow, shifts) = stall_for_an_hour(0, wifi());
     assert!(too_slow > 100 && shifts == 0, "{shifts} shifts, beside {too_slow} late round trips");
+}
+
+/// A paused node answers her looks when it wakes, however late.
+#[test]
+fn outages_are_no_shift_even_if_they_come_again_and_again() {
+    let cut = |node| [Action::Cut { node, from: None, one_way: false }, Action::Heal { node, from: None }];
+    let pause = |node| [Action::Pause(node), Action::Resume(node)];
+    let outages = [
+        vec![pause(Node::Endpoint(0))],
+        vec![cut(Node::Endpoint(0))],
+        Vec::from_iter((0..16).map(Node::Relay).map(pause)),
+        Vec::from_iter((0..2).map(Node::Client).map(cut)),
+    ];
+    for (outage, for_s) in outages.iter().flat_map(|outage| [6.0, 12.0, 25.0].map(|for_s| (outage, for_s))) {
+        let mut world = world(0, 40.0 + 4.0 * (for_s + 2.0), LastMile::default(), &[120.0]);
+        for from_s in (0..4).map(|turn| 15.0 + f64::from(turn) * (for_s + 2.0)) {
+            for (side, at_s) in [from_s, from_s + for_s].into_iter().enumerate() {
+                world.events.extend(outage.iter().map(|both| Event { at_s, action: both[side].clone() }));
+            }
+        }
+        let shifts = alibi_sim::simulate(&world, None).unwrap().shifts;
+        assert!(shifts.is_empty(), "{:?} for {for_s} s: {shifts:?}", outage[0]);
+    }
 }
 
 #[test]

@@ -377,6 +377,11 @@ impl Flight {
         }
     }
 
+    /// Gives a look another time to end at.
+    pub fn expire_at(&mut self, expires: Stamp) {
+        (self.due, self.expires) = (expires, expires);
+    }
+
     pub fn fail(&mut self, flaw: Flaw, shared: &mut CircuitState) {
         self.finish(Err(self.flaw.unwrap_or(flaw)), shared);
     }

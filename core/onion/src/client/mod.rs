@@ -71,6 +71,7 @@ pub struct ClientCircuit {
     stop_due: Option<Stamp>,
     /// Whether to tell it once, although no reply is awaited any more.
     owes_stop: bool,
+    is_given_up: bool,
     last_sent: Stamp,
     prompt: bool,
     /// The packets that have left or come beside round trips and their questions, since that was last asked.
@@ -135,6 +136,7 @@ impl ClientCircuit {
             confirm_by: None,
             stop_due: None,
             owes_stop: false,
+            is_given_up: false,
             last_sent: now,
             prompt: false,
             upkeep: 0,
@@ -291,8 +293,11 @@ impl ClientCircuit {
     /// Ends its payload and its probes as closing would, but stays open for [looks](Self::look).
     pub fn give_up(&mut self, now: Stamp) {
         (self.owes_stop, self.stop_due) = (self.flights.iter().any(Flight::awaits_reply), Some(now));
-        self.shared.payload_stopped = true;
-        self.each_flight(|flight, shared| _ = (!flight.is_look()).then(|| flight.fail(Flaw::Closed, shared)));
+        (self.shared.payload_stopped, self.is_given_up) = (true, true);
+        self.each_flight(|flight, shared| match flight.is_look() {
+            true => flight.expire_at(now + transmit::LAST_LOOK_TIME),
+            false => flight.fail(Flaw::Closed, shared),
+        });
     }
 
     /// When to tell the endpoint so, for as long as it may owe a reply.

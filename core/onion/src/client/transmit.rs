@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use alibi_base::Stamp;
+use alibi_proof::LONGEST_PAIR_US;
 use rand::Rng;
 
 use super::flight::{Cargo, Flight};
@@ -16,6 +17,8 @@ use crate::packet::{Cell, put};
 use crate::{CELL_BYTES, Outgoing, SendError};
 
 const LOOK_TIME: Duration = Duration::from_secs(5);
+/// A look holds up nothing on a circuit that is given up, so it waits for as long as any answer has a time.
+pub const LAST_LOOK_TIME: Duration = Duration::from_micros(LONGEST_PAIR_US as u64);
 
 /// A circuit's keys.
 pub struct Onion {
@@ -54,7 +57,7 @@ impl Onion {
 impl ClientCircuit {
     /// Starts a probe of a circuit that has turned too slow for its own timers. It ends as [`Looked`](super::Event::Looked).
     pub fn look(&mut self, now: Stamp) -> Result<(), SendError> {
-        self.launch(Cargo::Look, now + LOOK_TIME).map(drop)
+        self.launch(Cargo::Look, now + if self.is_given_up { LAST_LOOK_TIME } else { LOOK_TIME }).map(drop)
     }
 
     /// Hands out every packet that is due. The caller sends them after `now`.
