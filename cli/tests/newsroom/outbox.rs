@@ -210,3 +210,14 @@ fn nothing_is_posted_without_a_message_that_was_to_come_or_with_an_area_that_was
     post("--never-area a.geojson a.qmd b.json").fails(2, "may be another area's file");
     post("--never-area a.geojson a.qmd -- b.geojson").ok();
 }
+
+#[test]
+fn an_item_whose_story_has_no_editor_holds_up_no_other_however_often_it_was_tried() {
+    let room = Newsroom::start();
+    room.run(&format!("admin stories edna --story {STORY}")).ok();
+    let mistyped = room.run("post --home ana --story mistyped --later --message first").ok();
+    fs::write(room.path(&format!("ana/outbox/{}/attempts", mistyped.trim())), [b'\n'; 10]).unwrap();
+    room.seal("--message second");
+    let told = room.until("outbox --home ana", |told| told["items"][1]["state"]["is"] == "stored");
+    assert_eq!(told["items"][0]["state"]["is"], "waiting");
+}

@@ -15,7 +15,7 @@ use tokio::task::spawn_blocking;
 
 use super::asking::{Counter, Spent, Unjudged, disowned, has_no_inbox, in_session, is_cleared, is_spent, masthead};
 use super::entry::{self, Entry, TURN_POLL, UNASKED, UNJUDGED};
-use super::sending::{Attempt, Resting, Wanted};
+use super::sending::{Attempt, Wanted};
 use super::{
     Facts, Fetched, Host, Interrupted, Item, Mailbox, News, State, Stuck, pause, roster, set_mark, unless_stopped,
 };
@@ -270,7 +270,7 @@ impl<'a> Outbox<'a> {
                 continue;
             }
             let mut attempt = Attempt { entry: &mut entry, reporter: &self.reporter_now(), host };
-            // What kept one item from connecting would keep each of the others as long.
+            // What the network has refused one item, it would refuse each of the others after as long a wait.
             if let Some((_, why)) = refused.iter().find(|(terms, _)| *terms == item.terms) {
                 attempt.note(why);
                 continue;
@@ -282,12 +282,11 @@ impl<'a> Outbox<'a> {
                     Err(why) => is_well &= delayed(host, item, why)?.is::<Stuck>(),
                 },
                 Err(why) if why.is::<Wanted>() => is_well = false,
-                Err(why) if matches!(why.downcast_ref(), Some(Stuck::Stopped)) => _ = delayed(host, item, why)?,
-                Err(why) if why.is::<Resting>() => is_well = delayed(host, item, why).map(|_| false)?,
-                Err(why) => refused.push((item.terms.clone(), delayed(host, item, why)?)),
+                Err(why) if why.is::<Refusal>() => refused.push((item.terms.clone(), delayed(host, item, why)?)),
+                Err(why) => is_well &= delayed(host, item, why)?.is::<Stuck>(),
             }
         }
-        Ok(is_well && refused.iter().all(|(_, why)| why.is::<Stuck>()))
+        Ok(is_well && refused.is_empty())
     }
 
     /// The items must have been stored before this call, under one policy and the same limits.
