@@ -41,7 +41,7 @@ struct Address {
     item: Option<ItemId>,
     /// Release 0.7.0 stored none.
     sha256: Option<Hash>,
-    /// Release 0.7.0 had this in place of [`CONFIRMED_AT`].
+    /// Where it was first meant to go. Release 0.7.0 needs it, and had no [`CONFIRMED_AT`].
     bureau: Option<String>,
 }
 
@@ -62,15 +62,21 @@ impl Kept {
         Ok(ids_in(&all, "")?.into_iter().map(read).collect())
     }
 
-    /// Keeps the draft's parcel, unless an earlier try at the same `words` was never confirmed. It blocks.
-    pub fn keep(desk: &Desk, draft: Draft, label: Label, item: ItemId, words: Hash) -> anyhow::Result<Self> {
+    /// Keeps the draft's parcel, with its item and bureau, unless an earlier try at the same `words` was never confirmed. It blocks.
+    pub fn keep(
+        desk: &Desk,
+        draft: Draft,
+        label: Label,
+        (item, bureau): (ItemId, String),
+        words: Hash,
+    ) -> anyhow::Result<Self> {
         if let Some(earlier) =
             Self::all(desk)?.into_iter().flatten().find(|it| it.is_a_try_at(words) && it.parcel().is_ok())
         {
             return Ok(earlier);
         }
         let (_, sha256) = measure(File::open(draft.path().join(PARCEL))?)?;
-        let address = Address { label, item: Some(item), sha256: Some(sha256), bureau: None };
+        let address = Address { label, item: Some(item), sha256: Some(sha256), bureau: Some(bureau) };
         write_json(&draft.path().join(ADDRESS), &address)?;
         write_json(&draft.path().join(UNCONFIRMED), &words)?;
         File::create_new(draft.path().join(UNSTORED))?;

@@ -150,6 +150,11 @@ impl Memory {
 }
 
 impl Desk {
+    /// The bureau of each item's latest delivery, as the last fetch read it. If that is forgotten, the next reads it again.
+    pub(crate) fn last_bureaus(&self) -> BTreeMap<ItemId, String> {
+        Memory::of(self).unwrap_or_default().delivered.into_iter().map(|(id, it)| (id, it.bureau)).collect()
+    }
+
     /// Has later fetches no longer fail for an item that is missing or does not open. It is still fetched if it can be.
     pub async fn dismiss(&self, typed: &str) -> anyhow::Result<ItemId> {
         let (_turn, mut memory) = (self.turn(LOCK).await?, Memory::of(self)?);

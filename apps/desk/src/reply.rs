@@ -1,6 +1,6 @@
 //! Answering an item's sender, and keeping the answer where she asks for it.
 //!
-//! That is where it was confirmed, and at her item's bureau.
+//! That is where it was confirmed, at the bureau from which her item was fetched, and at any to which she has moved it.
 //! Once one has left the network, or has no inbox, nothing says which others she can reach, so it is at all.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -68,6 +68,7 @@ impl Desk {
         }
 
         let (desk, story, recipients) = (self.clone(), item.story.clone(), vec![item.sender_key]);
+        let address = (id, bureau.unwrap_or(&item.bureau).to_owned());
         let seal = move || {
             let draft = Draft::begin_in(&desk.data.join(REPLIES)).with_context(|| desk.data.display().to_string())?;
             let mut parcel = File::create_new(draft.path().join(PARCEL))?;
@@ -76,15 +77,15 @@ impl Desk {
             let label = Label { kind: Kind::Reply, id: contents.id(), shelf: mailbox };
             let cover = Cover { contents, recipients, heading: Heading::Reply(ReplyHeading { item: id, editor }) };
             parcel.write_all(&cover.seal(&desk.identity)?)?;
-            let kept = Kept::keep(&desk, draft, label, id, words)?;
+            let kept = Kept::keep(&desk, draft, label, address, words)?;
             kept.parcel().map(|parcel| (kept, parcel))
         };
         let ((kept, parcel), mut stored_at, mut failure) = (spawn_blocking(seal).await??, None, None);
-        let due_at = match bureaus.iter().find(|it| Some(&*it.name) == bureau) {
-            Some(named) => std::slice::from_ref(named),
-            None => at_or_else_all(&item.bureau, &bureaus).await,
+        let due = match bureaus.iter().find(|it| Some(&*it.name) == bureau) {
+            Some(named) => vec![named],
+            None => due_at(self.last_bureaus().get(&id).into_iter().chain([&item.bureau]), &bureaus).await,
         };
-        for bureau in due_at {
+        for bureau in due {
             match bureau.put(&item.story, kept.label(), Some(&parcel)).await {
                 Ok(()) => _ = stored_at.get_or_insert(bureau.name.clone()),
                 Err(why) if why.downcast_ref() == Some(&Unreached::Inbox(Failure::NoInbox)) => {}
@@ -140,8 +141,9 @@ impl Desk {
             let stored = replies.iter().filter(|(kept, _)| kept.was_stored());
             report.stranded.extend(stored.map(|(_, item)| (item.id, "no bureau has an inbox")));
         }
+        let ids = BTreeSet::from_iter(replies.iter().flat_map(|(kept, item)| [kept.label().id, item.id]));
+        let (ids, last_bureaus) = (Vec::from_iter(ids), self.last_bureaus());
         for bureau in connection.bureaus.iter().filter(|bureau| !silent.contains(&bureau.name)) {
-            let ids = Vec::from_iter(replies.iter().map(|(kept, _)| kept.label().id));
             let may_lack = || format!("{} may lack replies of yours", bureau.name);
             let held = match bureau.list_items(&ids).await {
                 Ok(held) => BTreeSet::from_iter(held.iter().map(|held| held.label)),
@@ -150,11 +152,12 @@ impl Desk {
                     continue;
                 }
             };
+            let items = BTreeSet::from_iter(held.iter().filter(|it| it.kind == Kind::Item).map(|it| it.id));
             for (kept, item) in &replies {
-                let mut is_due = false;
-                for name in kept.confirmed_at().iter().chain([&item.bureau]) {
-                    is_due |= at_or_else_all(name, &connection.bureaus).await.iter().any(|it| it.name == bureau.name);
-                }
+                let confirmed_at = kept.confirmed_at();
+                let names = confirmed_at.iter().chain(last_bureaus.get(&item.id)).chain([&item.bureau]);
+                let is_due = items.contains(&item.id)
+                    || due_at(names, &connection.bureaus).await.iter().any(|it| it.name == bureau.name);
                 let renewed = if held.contains(&kept.label()) {
                     kept.note_stored()
                 } else if !is_due || !kept.was_stored() {
@@ -206,9 +209,14 @@ fn is_removal(why: &anyhow::Error) -> bool {
     why.downcast_ref() == Some(&Failure::Removed)
 }
 
-async fn at_or_else_all<'a>(name: &str, bureaus: &'a [Arc<Bureau>]) -> &'a [Arc<Bureau>] {
-    match bureaus.iter().find(|bureau| bureau.name == name) {
-        Some(bureau) if !bureau.has_no_inbox().await => std::slice::from_ref(bureau),
-        _ => bureaus,
+/// The bureaus that are named, or all if one of those has left or has no inbox.
+async fn due_at<'a>(names: impl IntoIterator<Item = &String>, bureaus: &'a [Arc<Bureau>]) -> Vec<&'a Arc<Bureau>> {
+    let mut named = Vec::new();
+    for name in BTreeSet::from_iter(names) {
+        match bureaus.iter().find(|bureau| bureau.name == *name) {
+            Some(bureau) if !bureau.has_no_inbox().await => named.push(bureau),
+            _ => return bureaus.iter().collect(),
+        }
     }
+    named
 }

@@ -226,3 +226,29 @@ fn an_item_leaves_the_bureau_that_it_began_at_if_that_refuses_it() {
     give_up_inbox(&mut room, "endpoint-7401");
     room.until("outbox --home ana --bureau any", |told| told["items"][0]["state"]["bureau"] == "paris");
 }
+
+#[test]
+fn a_reply_follows_an_item_that_she_has_moved_to_another_bureau() {
+    let room = with_lyon();
+    let at_paris = || {
+        let told = room.succeed("replies --home ana --bureau paris");
+        Vec::from_iter(told["replies"].as_array().unwrap().iter().map(|it| it["reply"]["message"].to_string()))
+    };
+    let item = room.seal("--message news --bureau lyon");
+    room.tend_outbox();
+    room.fetch_all("edna");
+    room.reply(&item, "before");
+    room.run_until("outbox --home ana --bureau paris", |ran| ran.code == Some(0));
+    // A stall can leave the word of its delivery to her next command.
+    room.succeed("send note --home ana");
+    room.fetch_all("edna");
+    room.reply(&item, "after");
+    assert_eq!(at_paris(), ["\"before\"", "\"after\""]);
+
+    // Release 0.7.0 reads a reply's address only if that names a bureau.
+    for reply in fs::read_dir(room.path("edna/data/desk/replies")).unwrap().flatten().filter(|it| it.path().is_dir()) {
+        let address: serde_json::Value =
+            serde_json::from_slice(&fs::read(reply.path().join("address.json")).unwrap()).unwrap();
+        assert_eq!(address["bureau"], "lyon");
+    }
+}
