@@ -378,3 +378,21 @@ fn an_item_that_is_restored_after_its_loss_was_accepted_is_missed_when_the_store
         bureau.network.await_status("");
     }
 }
+
+#[test]
+fn what_an_inbox_had_before_it_was_listed_as_one_is_missed_if_its_store_is_lost() {
+    let address = format!("{}:{PORT}", own_ip());
+    let services = format!("services.annex = {{ address = {address:?}, protocol = 'inbox' }}");
+    let mut bureau = Bureau { network: Network::with_services(&services), address };
+    // No roll call comes before the item, which passes no endpoint.
+    bureau.network.kill("endpoint-7400");
+    bureau.start_inbox(&[]);
+    let (mut inbox, mut reply) = (TcpStream::connect(&bureau.address).unwrap(), String::new());
+    inbox.write_all(b"news").and_then(|()| inbox.shutdown(Shutdown::Write)).unwrap();
+    inbox.read_to_string(&mut reply).unwrap();
+    bureau.network.start_node("endpoint-7400");
+    bureau.network.await_status("");
+    lose_the_store(&mut bureau);
+    bureau.await_problem("items_lost");
+    assert_eq!(bureau.lost(&[]).out, reply.strip_prefix("Stored as ").unwrap());
+}

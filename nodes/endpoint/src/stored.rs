@@ -27,7 +27,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::config::{Config, Service};
+use crate::config::{Config, INBOX, Service};
 use crate::connecting::{connect, connect_inbox};
 use crate::off_site::{Keeper, OffSite, catch_up};
 
@@ -244,20 +244,40 @@ impl Stored {
         Ok(lost)
     }
 
+    /// Calls these names, and puts on the roll what the stores have that belongs there. That is the notes of adoption, the
+    /// items that are back after an acceptance, and all that a service had before it was listed as an inbox.
+    async fn ask_and_adopt(self: &Arc<Self>, names: &BTreeSet<Name>, held: &Account) -> io::Result<Vec<Attendance>> {
+        // The one called `inbox` needs no listing. While there is a gap, the sum may have an item that the roll lacks.
+        let mut unmet = Vec::from_iter(self.inboxes.keys().filter(|name| *name != INBOX && !held.has_gap).cloned());
+        let roll = self.roll.clone();
+        let read = move || {
+            unmet.retain(|service| !roll.has_met(service));
+            roll.read_with_accepted().map(|(_, accepted)| (unmet, accepted))
+        };
+        let (unmet, accepted) = spawn_blocking(read).await??;
+        let adopt = if accepted.is_empty() && unmet.is_empty() { Adopt::Older } else { Adopt::All };
+        let answers = self.ask(names, adopt).await?;
+        for (service, answer) in self.inboxes.keys().zip(&answers) {
+            if !unmet.contains(service) {
+                self.note(answer.older_or(&accepted).cloned().collect()).await?;
+                continue;
+            }
+            self.note(answer.adoptions.clone()).await?;
+            if !answer.stores.contains(&Condition::Unread) && answer.adoptions.len() < roll::MOST_LOST {
+                let (roll, service) = (self.roll.clone(), service.clone());
+                spawn_blocking(move || roll.note_met(&service)).await??;
+            }
+        }
+        Ok(answers)
+    }
+
     async fn call(self: &Arc<Self>) -> io::Result<Called> {
         if self.inboxes.is_empty() {
             return Ok(Called::default());
         }
         let (held, names, marks) = self.gather().await?;
         let names = BTreeSet::from_iter(names);
-        // An item whose loss was accepted may have been restored since.
-        let roll = self.roll.clone();
-        let (_, accepted) = spawn_blocking(move || roll.read_with_accepted()).await??;
-        let answers = self.ask(&names, if accepted.is_empty() { Adopt::Older } else { Adopt::All }).await?;
-        let adoptions = Vec::from_iter(answers.iter().flat_map(|answer| answer.older_or(&accepted)).cloned());
-        if !adoptions.is_empty() {
-            self.note(adoptions).await?;
-        }
+        let answers = self.ask_and_adopt(&names, &held).await?;
         let mut unwhole = Vec::new();
         for (service, answer) in self.inboxes.keys().zip(&answers) {
             let stores = (1..).zip(&answer.stores).filter(|(_, condition)| **condition != Condition::Whole);

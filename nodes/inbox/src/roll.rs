@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
 
-use alibi_base::{codec, files};
+use alibi_base::{Hash, codec, files};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -91,6 +91,19 @@ impl Roll {
     pub fn try_noting(&self) -> io::Result<()> {
         self.note(&[])?;
         try_writing_in(files::folder_of(&self.path))
+    }
+
+    /// Whether it has taken in all that this service's inbox had when it was first called.
+    pub fn has_met(&self, service: &str) -> bool {
+        self.meeting(service).exists()
+    }
+
+    pub fn note_met(&self, service: &str) -> io::Result<()> {
+        self.note(&[]).and_then(|()| files::write_durably(&self.meeting(service), b""))
+    }
+
+    fn meeting(&self, service: &str) -> PathBuf {
+        self.path.with_added_extension(format!("met-{:.16}", Hash::of("alibi service", &service)))
     }
 
     pub fn accept_loss(&self, names: &BTreeSet<Name>) -> io::Result<()> {
