@@ -120,7 +120,9 @@ impl<'a> Certifier<'a> {
         folder: &Folder,
     ) -> anyhow::Result<Option<(Certificate, Word)>> {
         ensure!(!self.has_failed.load(Relaxed), "the log did not answer for another item");
-        let call = Vouch { client: listing.statement.sender, item: listing.statement.item, known };
+        let bytes = listing.files.iter().fold(0_u64, |sum, file| sum.saturating_add(file.size));
+        let least_trips = bytes.div_ceil(alibi_stream::PIECE_BYTES as u64);
+        let call = Vouch { client: listing.statement.sender, item: listing.statement.item, known, least_trips };
         let signed = match timeout(ANSWER_TIME, self.shards.vouch(call)).await.ok().context("the log did not answer")? {
             // Its sender gave its sessions another story.
             Err(why) if why.is::<Refusal>() => None,

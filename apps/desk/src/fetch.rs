@@ -149,7 +149,9 @@ impl Desk {
                 return Ok((id, confirmed, before, Ok(None), taken, folder));
             }
             let delivered = delivered.get(&id).map(|it| &it.bureau);
-            let names = BTreeSet::from_iter(copies.iter().map(|(bureau, _)| &bureau.name).chain(delivered));
+            let source = if let Ok(Taken::Hers { item, .. }) = &taken { Some(&item.bureau) } else { None };
+            let names = copies.iter().map(|(bureau, _)| &bureau.name).chain(delivered).chain(source);
+            let names = BTreeSet::from_iter(names);
             let holders = Vec::from_iter(bureaus.iter().filter(|it| names.contains(&it.name)).cloned());
             let word = match taker.turn(id).await {
                 Ok(_turn) => certifier.certify(&folder, &holders).await,

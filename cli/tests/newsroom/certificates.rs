@@ -4,8 +4,9 @@ use std::cell::Cell;
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
 
-use alibi_base::{Hash, Home, Identity};
+use alibi_base::{Hash, Home, Identity, files};
 use alibi_client::transfer::Line;
 use alibi_client::transfer::upload::Upload;
 use alibi_client::{Client, Reporter};
@@ -15,7 +16,7 @@ use serde_json::Value;
 
 use crate::common::gate::{Gate, await_noted};
 use crate::common::{LOG_PORTS, WITNESS};
-use crate::{Newsroom, noise};
+use crate::{Newsroom, STORY, noise};
 
 #[test]
 fn a_certificate_is_small_and_holds_offline_for_its_own_files_alone() {
@@ -129,8 +130,23 @@ fn resumed_after_a_loss(lost: &[&str]) -> (Newsroom, String, Value) {
     let item = room.seal("film");
     room.network.spawn("outbox", &["outbox", "--home", "ana"]);
     gate.pass(3);
-    ["site/a", "site/b", "site/c"].iter().for_each(|store| await_noted(&room.path(store), 1));
+    await_notes(&room);
     room.network.kill("outbox");
+    lose_every_attempt(&mut room, lost);
+
+    gate.open();
+    room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"].is_object());
+    // One attempt has no count: the lost one, or else the one that found its bytes.
+    let facts = facts_once(&room, |attempts| attempts["unclosed"].as_u64() <= Some(1));
+    (room, item, facts)
+}
+
+fn await_notes(room: &Newsroom) {
+    ["site/a", "site/b", "site/c"].iter().for_each(|store| await_noted(&room.path(store), 1));
+}
+
+/// Restores the log from `backup` beside a blank witness, and deletes these folders.
+fn lose_every_attempt(room: &mut Newsroom, lost: &[&str]) {
     // The endpoint or her next command would bring the log any receipt that was still unsaved.
     room.network.kill("endpoint-7400");
     for file in crate::files_under(&room.path("ana/data")) {
@@ -145,23 +161,103 @@ fn resumed_after_a_loss(lost: &[&str]) -> (Newsroom, String, Value) {
     let told = room.run_until("admin restore backup --group log-0", |ran| ran.code == Some(0)).out;
     room.network.start_listed(&told);
     room.network.start_node("endpoint-7400");
+}
 
-    gate.open();
-    room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"].is_object());
+/// The only item's facts, once no receipt is missing and its attempts are as wanted.
+fn facts_once(room: &Newsroom, is_wanted: impl Fn(&Value) -> bool) -> Value {
     let fetched = room.until("desk fetch --home edna --out edna-items", |told| {
         room.run("doctor --home ana");
         let attempts = &told["items"][0]["facts"]["attempts"];
-        attempts["missing"] == 0 && attempts["unclosed"] == attempts["lost"]
+        attempts["missing"] == 0 && is_wanted(attempts)
     });
-    (room, item, fetched["items"][0]["facts"].clone())
+    fetched["items"][0]["facts"].clone()
+}
+
+/// A stored item of this size whose attempt is lost with these folders and her record. It is offered again as by a sender on
+/// 0.7.0, whose session names no attempt, and gives its count whatever the inbox had. The log hears of no delivery.
+fn offered_again_as_released(bytes: usize, lost: &[&str]) -> (Newsroom, String, Value) {
+    let mut room = Newsroom::start();
+    room.run("admin backup backup").ok();
+    fs::write(room.path("film"), noise(1, bytes)).unwrap();
+    let item = room.seal("film");
+    room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"].is_object());
+    await_notes(&room);
+    lose_every_attempt(&mut room, &[lost, &["ana/uploads"]].concat());
+    room.run_until("doctor --home ana", |ran| ran.code == Some(0));
+
+    let (folder, ana) =
+        (room.path(&format!("ana/outbox/{item}")), Reporter::open(Home::new(room.path("ana"))).unwrap());
+    let entry: Value = files::read_toml(&folder.join("entry.toml")).unwrap();
+    let mut profile = ana.profile(Default::default(), Some(STORY.into())).unwrap();
+    profile.item = Some(entry["tag"].as_str().unwrap().parse().unwrap());
+    let mut parcels = crate::files_under(&folder);
+    parcels.retain(|path| path.file_name().unwrap().as_encoded_bytes().starts_with(b"item-"));
+    let upload = Upload::prepare(&parcels, &ana, &mut profile, "inbox".into()).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let line = Line::new(Client::start(&ana, profile).unwrap());
+        upload.send(&line, |_| {}).await.unwrap();
+        line.close(Duration::from_secs(60)).await.1.unwrap();
+    });
+    let facts = facts_once(&room, |attempts| attempts["unclosed"] == attempts["lost"]);
+    (room, item, facts)
+}
+
+#[test]
+fn an_item_is_not_proved_if_its_receipts_are_too_few_to_have_carried_it() {
+    let (room, item, facts) = offered_again_as_released(3_000_000, &NOTES);
+    assert!(facts["content"] == "not_known" && facts["attempts"]["unclosed"] == 0, "{facts}");
+    room.run(&format!("verify edna-items/{item}/certificate.json --network edna/network.toml")).fails(1, "NOT KNOWN");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_small_item_from_a_sender_on_release_0_7_is_not_proved_if_no_inbox_noted_its_lost_attempt() {
+    assert!(offered_again_as_released(100, &NOTES).2["content"] != "proved", "a known issue");
+}
+
+/// The item's facts from a fetch that finds it with no certificate, and its bureau's inbox down.
+fn facts_without_the_inbox(mut room: Newsroom, item: &str) -> Value {
+    fs::remove_file(room.path(&format!("edna-items/{item}/certificate.json"))).unwrap();
+    room.network.kill("inbox");
+    room.until("desk fetch --home edna --out edna-items", |told| told["items"][0].is_object())["items"][0]["facts"]
+        .take()
+}
+
+#[test]
+fn a_noted_attempt_is_not_left_out_while_the_inbox_is_down_and_the_log_knows_of_no_delivery() {
+    let (room, item, facts) = offered_again_as_released(100, &[]);
+    assert!(facts["content"] == "not_known" && facts["attempts"]["lost"].as_u64() > Some(0), "{facts}");
+    assert_ne!(facts_without_the_inbox(room, &item)["content"], "proved");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_fetched_item_gets_its_certificate_while_its_inbox_is_down() {
+    let room = Newsroom::start();
+    let item = room.seal("--message news");
+    room.tend_outbox();
+    facts_once(&room, |attempts| attempts["unclosed"] == 0);
+    assert!(facts_without_the_inbox(room, &item).is_object(), "a known issue");
+}
+
+#[test]
+fn an_item_that_the_inbox_had_is_proved_if_only_her_home_has_forgotten_who_brought_it() {
+    let room = Newsroom::start();
+    let path = room.path(&format!("ana/outbox/{}/entry.toml", room.seal("--message news")));
+    room.tend_outbox();
+    let mut entry: Value = files::read_toml(&path).unwrap();
+    entry["state"] = serde_json::json!({ "is": "waiting" });
+    files::write_toml(&path, &entry).and_then(|()| fs::remove_dir_all(room.path("ana/uploads"))).unwrap();
+    room.tend_outbox();
+    let facts = facts_once(&room, |attempts| attempts["unclosed"] == 0);
+    assert!(facts["content"] == "proved" && facts["attempts"]["sessions"].as_u64() > Some(1), "{facts}");
 }
 
 /// An inbox of 0.7.0 took no notes.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_item_is_not_proved_if_no_inbox_noted_the_attempt_that_all_others_have_forgotten() {
+fn an_item_is_not_proved_if_no_inbox_noted_the_attempt_that_all_others_have_forgotten() {
     let facts = resumed_after_a_loss(&[&NOTES[..], &["ana/uploads"]].concat()).2;
-    assert!(facts["content"] != "proved", "a known issue");
+    assert!(facts["content"] != "proved", "{facts}");
 }
 
 #[test]

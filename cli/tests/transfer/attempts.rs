@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::Duration;
 
 use alibi_base::{Hash, Home, files};
 use alibi_client::transfer::Line;
@@ -310,7 +311,7 @@ fn attempts_under_two_spellings(second: &str) -> [u64; 4] {
         let line = Line::new(alibi_client::Client::start(&reporter, profile).unwrap());
         upload.send(&line, |_| {}).await.unwrap();
         let earlier = upload.other_attempts(&line).await.unwrap();
-        line.close(std::time::Duration::from_secs(60)).await.1.unwrap();
+        line.close(Duration::from_secs(60)).await.1.unwrap();
         earlier.sessions
     };
     let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -344,4 +345,69 @@ fn an_attempt_counts_although_her_home_the_log_and_the_witness_have_all_lost_it(
     restore_log(network);
     blank_witness(network);
     assert_eq!(send(network, "old", "note", &[]).1["earlier"]["sessions"], 1);
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_attempt_counts_although_every_memory_of_it_and_its_bytes_are_lost() {
+    let mut bureau = Bureau::start();
+    let network = &mut bureau.network;
+    write_files(network, &["note"]);
+    copy_home(network, REPORTER, "old");
+    network.run(&["admin", "backup", "backup"]).ok();
+    send_and_remove(network);
+    lose_notes(network, 1);
+
+    restore_log(network);
+    blank_witness(network);
+    assert_eq!(send(network, "old", "note", &[]).1["earlier"]["sessions"], 1, "a known issue");
+}
+
+/// Has her send `note`, and removes it from the inbox on purpose.
+fn send_and_remove(network: &Network) {
+    let told = send(network, REPORTER, "note", &[]).1;
+    await_noted(&network.path("inbox"), 1);
+    network.run(&["inbox", "remove", "--folder", "inbox", told["stored_as"].as_str().unwrap()]).ok();
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_no_store_names_a_session_of_the_logs_once_its_file_is_removed() {
+    let bureau = Bureau::start();
+    let network = &bureau.network;
+    write_files(network, &["note"]);
+    send_and_remove(network);
+    audit(network, "leak");
+    let receipts = fs::read_to_string(network.path("receipts.jsonl")).unwrap();
+    let items = network.path("inbox/attempts").read_dir().into_iter().flatten().flatten();
+    let mut notes = items.flat_map(|item| item.path().read_dir().unwrap().flatten());
+    assert!(!notes.any(|note| receipts.contains(note.file_name().to_str().unwrap())), "a known issue");
+}
+
+#[test]
+fn a_files_count_waits_for_the_notes_of_its_own_inbox_and_of_no_other() {
+    let [own, other] = [7800, 7801].map(|port| format!("{}:{port}", own_ip()));
+    let services =
+        format!("services.inbox.address = {own:?}\nservices.other = {{ address = {other:?}, protocol = 'inbox' }}");
+    let mut network = Network::with_services(&services);
+    let start =
+        |network: &mut Network, name, address| network.spawn(name, &["inbox", "--folder", name, "--listen", address]);
+    start(&mut network, "inbox", &own);
+    start(&mut network, "other", &other);
+    network.join(REPORTER);
+    write_files(&network, &["note", "new"]);
+    let (runtime, reporter) =
+        (tokio::runtime::Runtime::new().unwrap(), Reporter::open(Home::new(network.path(REPORTER))).unwrap());
+    let mut profile = reporter.profile(Settings::default(), None).unwrap();
+    let upload = Upload::prepare(&[network.path("note")], &reporter, &mut profile, "inbox".into()).unwrap();
+    let line = Line::new(alibi_client::Client::start(&reporter, profile).unwrap());
+    runtime.block_on(upload.send(&line, |_| {})).unwrap();
+
+    network.kill("inbox");
+    let count =
+        |patience| runtime.block_on(async { tokio::time::timeout(patience, upload.other_attempts(&line)).await });
+    assert!(!matches!(count(Duration::from_secs(5)), Ok(Some(_))));
+    is_a_first_attempt(send(&network, REPORTER, "new", &["--service", "other"]));
+    start(&mut network, "inbox", &own);
+    eventually("the count comes", || count(Duration::from_secs(60)).ok().flatten().ok_or(()));
 }

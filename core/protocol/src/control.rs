@@ -43,6 +43,8 @@ pub enum Up {
         trips: u64,
         /// Those that her home remembers.
         known: Vec<SessionId>,
+        /// Her file went to the inbox that notes attempts, so no answer comes while that is silent either.
+        needs_notes: bool,
     },
 }
 

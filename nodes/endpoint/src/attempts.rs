@@ -44,11 +44,11 @@ impl AttemptNotes {
         }
     }
 
-    /// An inbox that is silent names none, since the file may have gone to another.
-    pub async fn recall(&self, item: ItemMark) -> Vec<SessionId> {
+    /// `None` if the inbox is silent, or cannot read its stores.
+    pub async fn recall(&self, item: ItemMark) -> Option<Vec<SessionId>> {
         match ask(&self.inbox, Ask::Attempts(item), RECALLING_TIME).await {
-            Ok(Answer::Attempts(sessions)) => sessions,
-            _ => Vec::new(),
+            Ok(Answer::Attempts(sessions)) => Some(sessions),
+            _ => None,
         }
     }
 }

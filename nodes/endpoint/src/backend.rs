@@ -5,12 +5,12 @@ use std::time::Instant;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_directory::Follower;
-use alibi_log::{Submitter, Witnesses};
+use alibi_log::{FindAttempts, Submitter, Witnesses};
 use alibi_net::clock;
 use alibi_onion::watch::Pulse;
 use alibi_planner::Planners;
 use alibi_protocol::{Down, Vouched, advice};
-use alibi_records::receipts::{Body, ItemMark, NotSaved};
+use alibi_records::receipts::{Body, ItemMark, NotSaved, SessionId};
 use alibi_records::registration::Registrar;
 use alibi_records::{Confirmation, DirectoryReplica};
 use alibi_rpc::Node;
@@ -85,10 +85,8 @@ impl Backend {
                 let (saved, lacks_witnesses) = self.ailments.watching(tried).await;
                 Down::LogTried(saved.and(if lacks_witnesses { Err(NotSaved::Unwitnessed) } else { Ok(()) }))
             }
-            Question::Attempts(question, mut known, trips) => {
-                if let Some(notes) = &self.attempt_notes {
-                    known.extend(notes.recall(ItemMark::new(&question.client, question.item)).await);
-                }
+            Question::Attempts { question, mut known, trips, needs_notes } => {
+                known.extend(self.noted_attempts(&question).await.or_else(|| (!needs_notes).then(Vec::new))?);
                 Down::Attempts(self.ailments.watching(self.log.attempts(question, &known, trips)).await?)
             }
             Question::TryInbox(service) => {
@@ -111,6 +109,12 @@ impl Backend {
                 saved.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)
             }
         })
+    }
+
+    /// `None` if the bureau's inbox does not say.
+    pub async fn noted_attempts(&self, question: &FindAttempts) -> Option<Vec<SessionId>> {
+        let Some(notes) = &self.attempt_notes else { return Some(Vec::new()) };
+        notes.recall(ItemMark::new(&question.client, question.item)).await
     }
 
     async fn plan(&self, client: PublicKey, request: &advice::Request) -> Option<Box<Vouched>> {

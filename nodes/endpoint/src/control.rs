@@ -43,8 +43,13 @@ pub enum Question {
         patience: Duration,
     },
     TryLog(PublicKey),
-    /// With those that her home remembers.
-    Attempts(FindAttempts, Vec<SessionId>, Option<u64>),
+    /// See [`Up::AttemptsAfter`].
+    Attempts {
+        question: FindAttempts,
+        known: Vec<SessionId>,
+        trips: Option<u64>,
+        needs_notes: bool,
+    },
     TryInbox(String),
 }
 
@@ -79,11 +84,12 @@ pub(crate) fn answer(
         Up::Feedback(feedback) => Some(Answer::PassOn(Report::new(&caller.key, feedback))),
         Up::TryLog => later(caller, 0, Question::TryLog(caller.key)),
         Up::Attempts { item, own, known } => {
-            later(caller, 0, Question::Attempts(FindAttempts { client: caller.key, item, own: Some(own) }, known, None))
-        }
-        Up::AttemptsAfter { item, own, trips, known } => {
             let question = FindAttempts { client: caller.key, item, own: Some(own) };
-            later(caller, 0, Question::Attempts(question, known, Some(trips)))
+            later(caller, 0, Question::Attempts { question, known, trips: None, needs_notes: false })
+        }
+        Up::AttemptsAfter { item, own, trips, known, needs_notes } => {
+            let question = FindAttempts { client: caller.key, item, own: Some(own) };
+            later(caller, 0, Question::Attempts { question, known, trips: Some(trips), needs_notes })
         }
         Up::TryInbox(service) => later(caller, 0, Question::TryInbox(service)),
         Up::Claims(claims) => save(directory, caller, claims),

@@ -8,7 +8,7 @@ use alibi_base::{Hash, PublicKey, codec};
 use alibi_directory::Follower;
 use alibi_directory::desk::{AskInbox, GetMasthead};
 use alibi_inbox::Name;
-use alibi_log::{FindAttempts, Submitter};
+use alibi_log::FindAttempts;
 use alibi_protocol::mail::{self, Answer, Ask};
 use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request};
 use alibi_records::receipts::check_story;
@@ -47,10 +47,13 @@ pub async fn bureaus(directory: Follower) -> Reply {
     Reply::Body(codec::encode(&(Vec::<(_, alibi_proof::Disc)>::from_iter(placed), disownings)))
 }
 
-pub async fn attempts(log: Submitter, client: PublicKey, request: Request) -> Reply {
+pub async fn attempts(backend: Arc<Backend>, client: PublicKey, request: Request) -> Reply {
+    let log = &backend.log;
     let found = match request {
-        Request::Attempts { item, known } => {
-            log.attempts(FindAttempts { client, item, own: None }, &known, None).await.map(|it| codec::encode(&it))
+        Request::Attempts { item, mut known } => {
+            let question = FindAttempts { client, item, own: None };
+            known.extend(backend.noted_attempts(&question).await.unwrap_or_default());
+            log.attempts(question, &known, None).await.map(|it| codec::encode(&it))
         }
         Request::Disowned { item } => log.attempts_if_disowned(client, item).await.map(|it| codec::encode(&it)),
         _ => return Reply::Failed(Failure::Malformed),

@@ -270,7 +270,7 @@ impl Worker {
             return self.errands.start(async move { Done::Reply(asker, told.await) });
         }
         if matches!(request, Request::Disowned { .. } | Request::Attempts { .. }) {
-            let told = attempts(self.backend.log.clone(), client, request);
+            let told = attempts(self.backend.clone(), client, request);
             return self.errands.start(async move { Done::Reply(asker, told.await) });
         }
         let (services, bells) = (self.services.clone(), self.bells.clone());

@@ -125,7 +125,8 @@ impl Waiters {
 enum Order {
     Offer(Request, Waiters),
     KeepTo(String),
-    Attempts(Vec<SessionId>, oneshot::Sender<Attempts>),
+    Attempts(Vec<SessionId>, bool, oneshot::Sender<Attempts>),
+    WithholdCount(bool),
     Close,
     Hush,
     HushWhen(Arc<AtomicBool>),
@@ -245,10 +246,15 @@ impl Client {
     }
 
     /// What the log has of her other sessions for this one's item. `known` are those that her home remembers.
-    pub(crate) async fn attempts(&self, known: Vec<SessionId>) -> Option<Attempts> {
+    pub(crate) async fn attempts(&self, known: Vec<SessionId>, needs_notes: bool) -> Option<Attempts> {
         let (answer, answered) = oneshot::channel();
-        self.order(Order::Attempts(known, answer));
+        self.order(Order::Attempts(known, needs_notes, answer));
         answered.await.ok()
+    }
+
+    /// Whether the session is to end with no count.
+    pub(crate) fn withhold_count(&self, is_withheld: bool) {
+        self.order(Order::WithholdCount(is_withheld));
     }
 
     /// Changes with each new circuit, and each new reason for having none.
@@ -351,10 +357,11 @@ impl Worker {
                         self.driver.offer(self.id, Offer { tag, request });
                     }
                     Ok(Order::KeepTo(bureau)) => self.driver.keep_to(self.id, &bureau),
-                    Ok(Order::Attempts(known, answer)) => {
+                    Ok(Order::Attempts(known, needs_notes, answer)) => {
                         self.attempts = Some(answer);
-                        self.driver.seek_attempts(self.id, known);
+                        self.driver.seek_attempts(self.id, known, needs_notes);
                     }
+                    Ok(Order::WithholdCount(is_withheld)) => self.driver.withhold_count(self.id, is_withheld),
                     Ok(Order::Close) => self.driver.close(self.id),
                     Ok(Order::Hush) => self.driver.hush(self.id),
                     Ok(Order::HushWhen(flag)) => stop = Some(flag),

@@ -267,8 +267,13 @@ impl Driver {
     }
 
     /// See [`Core::seek_attempts`].
-    pub(crate) fn seek_attempts(&mut self, client: ClientId, known: Vec<SessionId>) {
-        self.order(client, |core, _, _| core.seek_attempts(known));
+    pub(crate) fn seek_attempts(&mut self, client: ClientId, known: Vec<SessionId>, needs_notes: bool) {
+        self.order(client, |core, _, _| core.seek_attempts(known, needs_notes));
+    }
+
+    /// See [`Core::withhold_count`].
+    pub(crate) fn withhold_count(&mut self, client: ClientId, is_withheld: bool) {
+        self.order(client, |core, _, _| core.withhold_count(is_withheld));
     }
 
     /// Takes no more offers, finishes those in hand, has the session's count saved, and tells [`Event::Closed`].

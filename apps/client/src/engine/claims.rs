@@ -46,6 +46,11 @@ impl Core {
         }
     }
 
+    /// See [`alibi_prover::Session::withhold_count`].
+    pub(crate) fn withhold_count(&mut self, is_withheld: bool) {
+        self.session.iter_mut().for_each(|session| session.withhold_count(is_withheld));
+    }
+
     /// Whether [`Self::transmit`] could hand out payload.
     pub(crate) fn may_transmit_payload(&self) -> bool {
         self.circuits.have_flights()

@@ -75,8 +75,8 @@ impl Core {
     }
 
     /// Has it tell [`Event::Attempts`], if its session names an item.
-    pub fn seek_attempts(&mut self, known: Vec<SessionId>) {
-        self.questions.seeks_attempts = Some(known);
+    pub fn seek_attempts(&mut self, known: Vec<SessionId>, needs_notes: bool) {
+        self.questions.seeks_attempts = Some((known, needs_notes));
         self.await_receipts();
     }
 
@@ -89,8 +89,9 @@ impl Core {
         let untried = |&id: &_| *inbox != Some((self.circuits[id].endpoint, None));
         // Runs that an earlier attempt left in her home must be in the log before it is asked.
         let session = self.session.as_ref().filter(|_| !self.outbox.has_inherited()).zip(seeks_attempts.clone());
-        let attempts = session.and_then(|(it, known)| {
-            Some(Up::AttemptsAfter { item: it.record().item?, own: it.record().id(), trips: it.next()?.seq, known })
+        let attempts = session.and_then(|(it, (known, needs_notes))| {
+            let (item, own) = (it.record().item?, it.record().id());
+            Some(Up::AttemptsAfter { item, own, trips: it.next()?.seq, known, needs_notes })
         });
         let control = self.control().or_else(|| self.early());
         let questions = [

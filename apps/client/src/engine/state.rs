@@ -111,8 +111,8 @@ pub struct Questions {
     pub inbox: Option<(PublicKey, Option<Refusal>)>,
     /// The service that an offer waits to hear of: who was asked, and when to ask again.
     pub doubted: Option<(String, PublicKey, Stamp)>,
-    /// The attempts that her home remembers, while she asks about them all.
-    pub seeks_attempts: Option<Vec<SessionId>>,
+    /// The attempts that her home remembers, while she asks about them all, and whether the answer needs the inbox's notes.
+    pub seeks_attempts: Option<(Vec<SessionId>, bool)>,
     /// When each may next be asked: of the log, of the inbox, and of the attempts.
     pub due: [Stamp; 3],
 }

@@ -29,6 +29,8 @@ pub struct Vouch {
     pub item: ItemTag,
     /// Up to [`MOST_ATTEMPTS`] that the reader has seen. They count even if the witnesses lack them.
     pub known: Vec<SessionId>,
+    /// The fewest round trips that could have carried what the reader has of the item. If the log has fewer, it lacks an attempt.
+    pub least_trips: u64,
 }
 
 impl Call for Vouch {
@@ -45,14 +47,14 @@ impl Census {
         role: Role,
         call: Vouch,
     ) -> Reply<Option<SignedWord>> {
-        let Vouch { client, item, known } = call;
+        let Vouch { client, item, known, least_trips } = call;
         let Ok(scope) = narrow(Filter { clients: Some([client].into()), ..Filter::default() }, reader, &role) else {
             return Ok(Err(Refusal::NotYours));
         };
         let trace = self.take(FindAttempts { client, item, own: None }, &known).await.ok_or(Unavailable::NoQuorum)?;
-        let may_lack_its_start = trace.may_lack_its_start();
-        let (mut attempts, Evidence { mut terms, days, circuits, left_out, rests_on }) =
-            (trace.total(), trace.evidence);
+        let mut attempts = trace.total();
+        let may_lack_its_start = trace.may_lack_its_start() || attempts.proved + attempts.unproved < least_trips;
+        let Evidence { mut terms, days, circuits, left_out, rests_on } = trace.evidence;
         if !terms.iter().all(|(story, _)| scope.matcher().takes_story(story.as_deref())) {
             return Ok(Err(Refusal::NotYours));
         }

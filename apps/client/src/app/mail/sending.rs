@@ -185,14 +185,18 @@ impl<H: Host> Attempt<'_, H> {
     }
 
     /// The entry says "stored" last, so a crash before the log has heard of the delivery leads to another attempt.
+    ///
+    /// A certificate rests on the counts of all attempts. So this one gives none if the inbox had bytes that none explains.
     pub async fn send(mut self, line: Line, profile: Profile) -> anyhow::Result<Sent> {
         let (host, stop_after) = (self.host, profile.stop_after);
         self.entry.note_attempt();
         let stored = unless_wanted(self.entry.wanted(), self.upload(&line, profile)).await;
         let mut earlier = None;
         if let Ok((upload, _)) = &stored {
+            line.client().withhold_count(upload.may_hide_an_attempt(None));
             line.client().note_delivery();
             earlier = unless_stopped(host, async { Ok(upload.other_attempts(&line).await) }).await.ok().flatten();
+            line.client().withhold_count(upload.may_hide_an_attempt(earlier));
         }
         line.client().hush();
         let has_stopped = || stored.is_err() && is_spent(&line, stop_after);
@@ -251,6 +255,9 @@ impl<H: Host> Attempt<'_, H> {
         let tell = |progress| {
             if !matches!(progress, Progress::Waiting(_)) {
                 heard.notify_one();
+            }
+            if upload.may_hide_an_attempt(None) {
+                line.client().withhold_count(true);
             }
             self.host.tell(item, News::Progress(progress, line))
         };

@@ -36,7 +36,7 @@ pub struct Account {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Gap {
     #[error(
-        "The directory, the witnesses or a shard of the log did not say what became of earlier attempts; the same command asks again"
+        "The directory, the witnesses, a shard of the log or the inbox did not say what became of earlier attempts; the same command asks again"
     )]
     Unanswered,
     #[error("The log no longer has all the receipts of an earlier attempt, or they are too many to count")]

@@ -56,6 +56,8 @@ pub struct Upload {
     record: Mutex<Record>,
     /// Whether its tag follows from the file and its terms.
     is_canonical: bool,
+    /// Whether her home names an attempt before this one.
+    follows_an_attempt: bool,
     spellings: Mutex<Spellings>,
     untagged: Mutex<Untagged>,
     /// What the inbox had of the file before this attempt.
@@ -123,6 +125,7 @@ impl Upload {
         if let Some(bureau) = record.kept().bureaus.get(&choice).or(bureau.as_ref()) {
             profile.bureaus = Bureaus::one(bureau);
         }
+        let follows_an_attempt = !record.kept().sessions.is_empty();
         let (record, untagged, never_twice) = (record.into(), untagged.into(), profile.policy.never_twice);
         Ok(Self {
             contents,
@@ -133,6 +136,7 @@ impl Upload {
             never_twice,
             record,
             is_canonical: item == own,
+            follows_an_attempt,
             spellings: spellings.unwrap_or_default().into(),
             untagged,
             held_bytes: OnceLock::new(),
@@ -231,16 +235,30 @@ impl Upload {
         }
         // This comes last, since it answers only for the round trips before it.
         let own = known(self.record.lock().kept());
-        Some(timeout(LOG_PATIENCE, line.client().attempts(own)).await.ok()??.and(released))
+        let needs_notes = self.service.eq_ignore_ascii_case(alibi_protocol::mail::SERVICE);
+        Some(timeout(LOG_PATIENCE, line.client().attempts(own, needs_notes)).await.ok()??.and(released))
+    }
+
+    /// Whether the inbox's bytes may be the only sign of an earlier attempt. Until the log has answered, her home is believed.
+    pub(crate) fn may_hide_an_attempt(&self, others: Option<Attempts>) -> bool {
+        match others.filter(|it| !it.is_unanswered) {
+            None => !self.follows_an_attempt && self.held_bytes.get() > Some(&0),
+            answered => self.is_unexplained(answered),
+        }
+    }
+
+    /// Whether the inbox had more of the file than her other attempts could have brought.
+    fn is_unexplained(&self, others: Option<Attempts>) -> bool {
+        let counted = others.filter(|it| !it.is_partial && !it.is_unanswered && it.unclosed == 0);
+        let trips = counted.map_or(u64::MAX, |it| (it.proved + it.unproved).saturating_add(it.missing));
+        let held_bytes = self.held_bytes.get().copied().unwrap_or(0);
+        held_bytes.saturating_sub(most_bytes(trips)) > self.untagged.lock().total().bytes.total()
     }
 
     /// The count over all attempts, from this one's final tally. It holds even if her home cannot record a loss.
     pub fn settle(self, tally: &Tally, others: Option<Attempts>) -> (Account, anyhow::Result<()>) {
-        let (mut record, held_bytes) = (self.record.into_inner(), self.held_bytes.into_inner().unwrap_or(0));
-        let mut untagged = self.untagged.into_inner().total();
-        let counted = others.filter(|it| !it.is_partial && !it.is_unanswered && it.unclosed == 0);
-        let trips = counted.map_or(u64::MAX, |it| (it.proved + it.unproved).saturating_add(it.missing));
-        let is_unexplained = held_bytes.saturating_sub(most_bytes(trips)) > untagged.bytes.total();
+        let is_unexplained = self.is_unexplained(others);
+        let (mut record, mut untagged) = (self.record.into_inner(), self.untagged.into_inner().total());
         // Another inbox would not know.
         let recorded = record.change(|kept| kept.lacks_an_attempt |= is_unexplained || untagged.record_lost);
         untagged.record_lost = record.kept().lacks_an_attempt;
@@ -323,6 +341,7 @@ impl Upload {
                     return Ok(self.manifest.path_in(&folder));
                 }
                 Answer::Checking(bytes) => {
+                    self.held_bytes.get_or_init(|| self.manifest.size);
                     // Each question costs a receipt, so a check that stands still is asked ever less often.
                     let stands_still = told.send_replace(Progress::Checking(bytes)) == Progress::Checking(bytes);
                     wait = if stands_still { (2 * wait).clamp(FIRST_WAIT, LONGEST_WAIT) } else { Duration::ZERO };
@@ -475,6 +494,7 @@ mod tests {
             never_twice: false,
             record: Record::open(&alibi_base::Home::new(home.path()), ITEM).unwrap().into(),
             is_canonical: false,
+            follows_an_attempt: false,
             spellings: Mutex::default(),
             untagged: Mutex::default(),
             held_bytes: OnceLock::new(),
@@ -495,6 +515,19 @@ mod tests {
         assert_eq!(gap(&home, 1, Attempts { is_unanswered: true, ..Attempts::default() }), Some(Gap::Unanswered));
         assert_eq!(gap(&home, 1, Attempts::default()), Some(Gap::Unrecorded));
         assert_eq!(gap(&home, 0, later), Some(Gap::Unrecorded));
+    }
+
+    #[test]
+    fn the_inboxs_bytes_may_hide_an_attempt_unless_the_log_explains_them_or_is_silent_beside_her_record() {
+        let hides = |held_bytes, follows_an_attempt| {
+            let upload = Upload { follows_an_attempt, ..upload(&tempfile::tempdir().unwrap()) };
+            upload.held_bytes.set(held_bytes).unwrap();
+            let log = |proved, is_unanswered| Some(Attempts { proved, is_unanswered, ..Attempts::default() });
+            [None, log(4, true), log(3, false), log(4, false)].map(|log| upload.may_hide_an_attempt(log))
+        };
+        assert_eq!(hides(0, false), [false; 4]);
+        assert_eq!(hides(SIZE, false), [true, true, true, false]);
+        assert_eq!(hides(SIZE, true), [false, false, true, false]);
     }
 
     #[test]
