@@ -1,19 +1,27 @@
 //! A store in a real S3 server, SeaweedFS, whose program `$ALIBI_TEST_WEED` names.
 
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use alibi_inbox::roll::Condition::{Unread, Whole};
+use alibi_protocol::mail::{Answer, Ask, ItemMark, SessionId};
 use rustix::process::Signal;
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
 
+use crate::common::gate::await_noted;
 use crate::common::{Network, THIS_BUILD, eventually};
 use crate::load::{Load, file, noise};
 use crate::{PORT, await_copies, await_whole, bucket_at, call_roll, lose, site, start};
 
 const S3_PORT: u16 = 8333;
+/// Two servers at once cannot have one port, whatever their addresses.
+const OTHER_S3_PORT: u16 = 8353;
 
 /// The first write makes the bucket.
-fn start_server(site: &mut Network) {
-    let options = alibi_logbench::weed_options(&site.path(""), (site.ip, S3_PORT).into(), "inbox").unwrap();
+fn start_server(site: &mut Network, port: u16) {
+    let options = alibi_logbench::weed_options(&site.path(""), (site.ip, port).into(), "inbox").unwrap();
     site.program = std::env::var_os("ALIBI_TEST_WEED").expect("ALIBI_TEST_WEED is set").into();
     site.spawn("weed", &Vec::from_iter(options.split(' ')));
     site.program = THIS_BUILD.into();
@@ -30,7 +38,7 @@ fn a_bucket_may_hang_or_come_back_empty_and_can_refill_both_folders() {
         "inbox" => vec![("http_proxy", nowhere.clone()), ("HTTP_PROXY", nowhere.clone()), ("NO_PROXY", String::new())],
         _ => Vec::new(),
     });
-    start_server(&mut site);
+    start_server(&mut site, S3_PORT);
     start(&mut site, "a", PORT);
     await_whole(&site, &[]);
     // It takes three parts.
@@ -49,10 +57,57 @@ fn a_bucket_may_hang_or_come_back_empty_and_can_refill_both_folders() {
     stored.push(large);
 
     lose(&site, "weed");
-    start_server(&mut site);
+    start_server(&mut site, S3_PORT);
     await_whole(&site, &stored);
     site.kill("a");
     ["a", "b"].into_iter().for_each(|folder| lose(&site, folder));
     start(&mut site, "a", PORT);
     await_copies(&site, &["a", "b"], &stored);
+}
+
+/// Passes each connection on, and counts the listings of notes that are asked for.
+async fn count_listings(listener: TcpListener, server: String, count: Arc<AtomicUsize>) {
+    while let Ok((client, _)) = listener.accept().await {
+        let (server, count) = (server.clone(), count.clone());
+        tokio::spawn(async move {
+            let (mut asks, mut to_client) = client.into_split();
+            let (mut answers, mut to_server) = TcpStream::connect(server).await?.into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut answers, &mut to_client).await });
+            let mut ask = Vec::with_capacity(1 << 16);
+            while tokio::io::AsyncReadExt::read_buf(&mut asks, &mut ask).await? > 0 {
+                count.fetch_add(String::from_utf8_lossy(&ask).matches("prefix=attempts").count(), Relaxed);
+                to_server.write_all(&ask).await?;
+                ask.clear();
+            }
+            std::io::Result::Ok(())
+        });
+    }
+}
+
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn a_backup_gets_a_buckets_notes_of_attempts_without_a_request_for_each() {
+    const ITEMS: usize = 40;
+    let (mut site, runtime, listings) = (site(""), tokio::runtime::Runtime::new().unwrap(), Arc::default());
+    let listener = runtime.block_on(TcpListener::bind((site.ip, 0))).unwrap();
+    fs::write(site.path("stores.toml"), bucket_at(&listener.local_addr().unwrap().to_string())).unwrap();
+    runtime.spawn(count_listings(listener, site.address(OTHER_S3_PORT), Arc::clone(&listings)));
+    start_server(&mut site, OTHER_S3_PORT);
+    start(&mut site, "a", PORT);
+    await_whole(&site, &[]);
+    for item in 0..ITEMS as u8 {
+        let ask = Ask::NoteAttempt((ItemMark([item; 16]), SessionId([1; 16])));
+        let note =
+            async || alibi_inbox::mail::ask_for_editor(TcpStream::connect(site.address(PORT)).await?, &ask).await;
+        eventually("it is noted", || runtime.block_on(note()).ok().filter(|it| *it == Answer::Noted).ok_or(()));
+    }
+    fs::remove_dir_all(site.path("a/attempts")).unwrap();
+
+    let asked = eventually("a backup succeeds", || {
+        listings.store(0, Relaxed);
+        let ran = site.run(&["inbox", "backup", "--folder", "a", "--stores", "stores.toml", "--to", "copy"]);
+        (ran.code == Some(0)).then(|| listings.load(Relaxed)).ok_or(ran)
+    });
+    await_noted(&site.path("copy"), ITEMS);
+    assert!((1..ITEMS).contains(&asked), "{asked}");
 }

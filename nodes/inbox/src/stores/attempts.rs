@@ -34,17 +34,15 @@ impl Stores {
 
     /// Gives a store the notes of each other that the survey could read. One that fails holds up no other.
     pub(super) fn give_attempts(&self, survey: &Survey, index: usize) -> io::Result<()> {
-        let to = self.0[index].clone();
-        let copy = move |_, from: &Member| {
-            for item in from.medium.list(ATTEMPTS)?.iter().filter_map(|name| name.parse::<ItemMark>().ok()) {
-                for session in noted(from, item)?.difference(&noted(&to, item)?) {
-                    note(&to, (item, *session))?;
-                }
-            }
-            Ok(())
-        };
+        let (mut had, mut outcome) = (self.ask_one(index, Wait::READING, all_noted)?, Ok(()));
         let sources = self.all().filter(|&from| from != index && survey.0[from].is_ok());
-        self.start(sources, Wait::READING, copy).map(|(_, copied)| copied).reduce(Result::and).unwrap_or(Ok(()))
+        for (_, listing) in Vec::from_iter(self.start(sources, Wait::READING, |_, from| all_noted(from))) {
+            for attempt in listing.map_err(|why| outcome = Err(why)).into_iter().flatten().filter(|it| had.insert(*it))
+            {
+                self.ask_one(index, Wait::WRITING, move |to| note(to, attempt))?;
+            }
+        }
+        outcome
     }
 }
 
@@ -54,4 +52,9 @@ fn note(store: &Member, (item, session): Attempt) -> io::Result<()> {
 
 fn noted(store: &Member, item: ItemMark) -> io::Result<BTreeSet<SessionId>> {
     Ok(store.medium.list(&format!("{ATTEMPTS}/{item}"))?.iter().filter_map(|name| name.parse().ok()).collect())
+}
+
+fn all_noted(store: &Member) -> io::Result<BTreeSet<Attempt>> {
+    let parse = |(item, session): &(String, String)| item.parse().ok().zip(session.parse().ok());
+    Ok(store.medium.list_folders(ATTEMPTS)?.iter().filter_map(parse).collect())
 }

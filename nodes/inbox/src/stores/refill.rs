@@ -59,7 +59,7 @@ impl Stores {
         if matches!(muster.standing(index), Some(Standing::Blank | Standing::Filling))
             && let Err(error) = self.give_attempts(muster, index)
         {
-            tracing::warn!(store, %error, "cannot give a store the notes of attempts");
+            return tracing::warn!(store, %error, "cannot give a store the notes of attempts");
         }
         if let Err(error) = self.mark_if_caught_up(muster, index) {
             tracing::warn!(store, %error, "cannot mark a store");

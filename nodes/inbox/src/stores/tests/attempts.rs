@@ -28,3 +28,17 @@ fn a_new_store_a_backup_and_a_restore_get_the_notes() {
     site.command().restore().unwrap();
     assert!(site.disks.iter().all(|disk| open([disk]).attempts_at(item).unwrap() == [session]));
 }
+
+#[test]
+fn a_new_store_has_not_caught_up_until_it_has_the_notes() {
+    let (mut site, item, session) = (Site::new(3), ItemMark([1; 16]), SessionId([2; 16]));
+    site.inbox.note_attempt((item, session)).unwrap();
+    site.file(1).unwrap();
+    site.disks[0] = Disk::default();
+    site.disks[0].0.lock().refuses = Some("attempts");
+    site.restart();
+    site.refill();
+    site.disks[0].0.lock().refuses = None;
+    site.refill();
+    assert_eq!(open(&site.disks[..1]).attempts_at(item).unwrap(), [session]);
+}
