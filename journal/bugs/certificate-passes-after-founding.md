@@ -24,13 +24,12 @@ Only saved sessions are noted, so while nothing is lost the inbox names none tha
 
 **Cost.** A certificate waits for its bureau's inbox. Each store keeps an empty file for each attempt, even after `inbox remove`. Whoever has both a store and the log's records can tell whose those are.
 
-**Left.** An attempt that no inbox noted: the bureau ran 0.7.0, or the endpoint ended before the note was written. A sender's count goes on without an inbox that is silent for 3 s, since her file may have gone to another service. Only the bureau in use is asked, and an audit asks none.
-
 | Option not built | Why |
 |---|---|
-| Compare the receipts with the item's size | Receipts hold no sizes. A round trip carries from one cell to 32 kB, so most losses would pass. |
 | Have her sign, at the end, that the log's count explains the inbox's bytes | An item would never be Proved if the witnesses were silent just then, or if 0.7.0 sent it. |
 | Make each note a parcel, which the roll would guard | Editors would find empty files among their items, and 0.7.0 cannot read a list with a new kind of parcel. |
 | Hold each upload until its note is written | A stream does not name its session, and an endpoint that takes one over may learn of it only from its first receipt. |
 
 **The notes had loosened four tests** in `cli/tests/transfer/attempts.rs`. Each shows that her home, the log, the witnesses or the inbox's bytes still name an attempt, and a note would have stood in for any of those. They now take the notes away first.
+
+**Left.** [An attempt that no inbox noted](unnoted-attempt-passes.md). Only the bureau in use is asked, and an audit asks none.

@@ -14,3 +14,5 @@
 `known_issue_the_second_original_of_one_name_passes_in_a_folder_called_files` shows the first.
 
 **Tried, and undone.** A folder counted as an item's only if a certificate lay beside it, or the namesake or its folder was in it. The original then passed, but so did an overwritten file in a copy of an item that had neither. The independent check of changed tests found that. The two inputs are the same, and a false failure is the lesser harm.
+
+**Dropped on paper.** `post` could put the first of two namesakes in a folder of its own too. That mends only originals that have not moved since, and changes where editors find a file. It does nothing for an item that is already sent.

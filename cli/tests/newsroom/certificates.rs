@@ -215,6 +215,23 @@ fn known_issue_a_small_item_from_a_sender_on_release_0_7_is_not_proved_if_no_inb
     assert!(offered_again_as_released(100, &NOTES).2["content"] != "proved", "a known issue");
 }
 
+/// Her home is from before the item was sealed to its editors, so the inbox takes it for another upload.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_item_that_is_sealed_anew_is_not_proved_if_no_inbox_noted_its_lost_attempt() {
+    let mut room = Newsroom::start();
+    room.run("admin backup backup").ok();
+    let entry = room.path(&format!("ana/outbox/{}/entry.toml", room.seal("--message news")));
+    let waiting = fs::read(&entry).unwrap();
+    room.tend_outbox();
+    await_notes(&room);
+    lose_every_attempt(&mut room, &[&NOTES[..], &["ana/uploads"]].concat());
+    fs::write(entry, waiting).unwrap();
+    room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"].is_object());
+    let facts = facts_once(&room, |attempts| attempts["unclosed"] == attempts["lost"]);
+    assert!(facts["content"] != "proved", "a known issue");
+}
+
 /// The item's facts from a fetch that finds it with no certificate, and its bureau's inbox down.
 fn facts_without_the_inbox(mut room: Newsroom, item: &str) -> Value {
     fs::remove_file(room.path(&format!("edna-items/{item}/certificate.json"))).unwrap();
@@ -271,6 +288,28 @@ fn an_item_is_not_proved_if_the_log_and_the_witnesses_have_forgotten_the_attempt
     let (room, item, facts) = resumed_after_a_loss(&NOTES);
     assert!(facts["content"] == "not_known" && facts["attempts"]["lost"] == 1, "{facts}");
     room.run(&format!("verify edna-items/{item}/certificate.json --network edna/network.toml")).fails(1, "NOT KNOWN");
+}
+
+#[test]
+fn status_names_an_inbox_that_stores_but_knows_nothing_of_attempts() {
+    let (mut room, runtime) = (Newsroom::start(), tokio::runtime::Runtime::new().unwrap());
+    let (listed, inbox) = (room.move_inbox(), room.inbox.clone());
+    let listener = runtime.block_on(tokio::net::TcpListener::bind(listed)).unwrap();
+    // An inbox of 0.7.0 hangs up on an ask that it cannot decode.
+    let pass_on = async |mut endpoint: tokio::net::TcpStream, inbox: String| {
+        let mut start = [0; 64];
+        let count = endpoint.peek(&mut start).await?;
+        if !start[..count].starts_with(&[alibi_inbox::roll::MARK, alibi_protocol::mail::MARK].concat()) {
+            tokio::io::copy_bidirectional(&mut endpoint, &mut tokio::net::TcpStream::connect(inbox).await?).await?;
+        }
+        std::io::Result::Ok(())
+    };
+    runtime.spawn(async move {
+        while let Ok((endpoint, _)) = listener.accept().await {
+            tokio::spawn(pass_on(endpoint, inbox.clone()));
+        }
+    });
+    room.run_until("status", |ran| ran.out.contains("its inbox runs an older release")).fails(1, "inbox_down");
 }
 
 #[test]

@@ -19,6 +19,7 @@ const MOST_WAITING: usize = 1 << 14;
 const RETRY_GAP: Duration = Duration::from_secs(1);
 /// Longer than the inbox waits for its stores.
 const NOTING_TIME: Duration = Duration::from_secs(15);
+/// For an inbox that the file did not go to.
 const RECALLING_TIME: Duration = Duration::from_secs(3);
 
 pub struct AttemptNotes {
@@ -44,12 +45,19 @@ impl AttemptNotes {
         }
     }
 
-    /// `None` if the inbox is silent, or cannot read its stores.
-    pub async fn recall(&self, item: ItemMark) -> Option<Vec<SessionId>> {
-        match ask(&self.inbox, Ask::Attempts(item), RECALLING_TIME).await {
+    /// `None` if the inbox's word `is_needed`, and it is silent or cannot read its stores.
+    pub async fn recall(&self, item: ItemMark, is_needed: bool) -> Option<Vec<SessionId>> {
+        match ask(&self.inbox, Ask::Attempts(item), if is_needed { NOTING_TIME } else { RECALLING_TIME }).await {
             Ok(Answer::Attempts(sessions)) => Some(sessions),
-            _ => None,
+            _ if is_needed => None,
+            _ => Some(Vec::new()),
         }
+    }
+
+    /// Whether the inbox hangs up when it is asked for notes, as one of release 0.7.0 does.
+    pub async fn is_inbox_outdated(&self, patience: Duration) -> bool {
+        let asked = timeout(patience, ask(&self.inbox, Ask::Attempts(ItemMark([0; _])), patience)).await;
+        matches!(asked, Ok(Err(why)) if matches!(why.kind(), ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset))
     }
 }
 

@@ -86,7 +86,7 @@ impl Backend {
                 Down::LogTried(saved.and(if lacks_witnesses { Err(NotSaved::Unwitnessed) } else { Ok(()) }))
             }
             Question::Attempts { question, mut known, trips, needs_notes } => {
-                known.extend(self.noted_attempts(&question).await.or_else(|| (!needs_notes).then(Vec::new))?);
+                known.extend(self.noted_attempts(&question, needs_notes).await?);
                 Down::Attempts(self.ailments.watching(self.log.attempts(question, &known, trips)).await?)
             }
             Question::TryInbox(service) => {
@@ -111,10 +111,10 @@ impl Backend {
         })
     }
 
-    /// `None` if the bureau's inbox does not say.
-    pub async fn noted_attempts(&self, question: &FindAttempts) -> Option<Vec<SessionId>> {
+    /// `None` if the inbox's word `is_needed`, and does not come.
+    pub async fn noted_attempts(&self, question: &FindAttempts, is_needed: bool) -> Option<Vec<SessionId>> {
         let Some(notes) = &self.attempt_notes else { return Some(Vec::new()) };
-        notes.recall(ItemMark::new(&question.client, question.item)).await
+        notes.recall(ItemMark::new(&question.client, question.item), is_needed).await
     }
 
     async fn plan(&self, client: PublicKey, request: &advice::Request) -> Option<Box<Vouched>> {

@@ -52,7 +52,7 @@ pub async fn attempts(backend: Arc<Backend>, client: PublicKey, request: Request
     let found = match request {
         Request::Attempts { item, mut known } => {
             let question = FindAttempts { client, item, own: None };
-            known.extend(backend.noted_attempts(&question).await.unwrap_or_default());
+            known.extend(backend.noted_attempts(&question, false).await.unwrap_or_default());
             log.attempts(question, &known, None).await.map(|it| codec::encode(&it))
         }
         Request::Disowned { item } => log.attempts_if_disowned(client, item).await.map(|it| codec::encode(&it)),
