@@ -8,9 +8,13 @@
 
 **Fix.** `status` and each prune delete such a `data` once a replica shows that the shard has gone on from it, in the same epoch. They know it by its manifest and log, which are still as a restore wrote them, so they find those of 0.7.0 too.
 A replica holds a lock on its folder, so one that runs there keeps it. `restore` names each `data.old-N`.
+A prune deletes one of those if [a restore from it](restore-guesses-what-was-pruned.md) would keep no receipt.
 
-**Test.** `the_operators_folder_shows_no_receipt_once_a_restored_shard_runs_on_its_hosts`, and `a_prune_deletes_a_restores_copies_but_none_that_a_replica_runs_from_or_that_was_set_aside`.
+**Test.** `the_operators_folder_shows_no_receipt_once_a_restored_shard_runs_on_its_hosts`, and `a_prune_deletes_a_restores_copies_but_none_that_a_replica_runs_from_or_that_was_set_aside`. Also the two that call `shows_after_a_prune`, of which one is expected to fail.
 
-**Cost.** No command deletes a `data.old-N`, since it may have receipts that the restore lost. A copy of her folder from between the restore and the shard's start has the receipts too.
+**Cost.** Each prune reads every `data.old-N`. A copy of her folder from between the restore and the shard's start has the receipts too.
+
+**Still open.** A `data.old-N` stays whole while it has a held receipt or one of a later day, or cannot be read to its end. Its pruned receipts then stay too.
+Deleting its segments one by one would rewrite the only copy of receipts that the restore lost, and they are in its write-ahead log too.
 
 **Not chosen.** The homes could be filled encrypted, for each replica to open at its first start. But the key would lie in the same home, and pruned receipts would stay.

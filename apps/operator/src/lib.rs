@@ -16,6 +16,7 @@ mod orders;
 mod peers;
 mod people;
 mod placing;
+mod prunes;
 mod replicas;
 mod reporters;
 mod restoring;

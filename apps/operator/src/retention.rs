@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use alibi_base::{BadInput, PublicKey};
-use alibi_log::calls::{Doomed, FindPrunable, HeldSessions, IdleHolds, Refusal, Reply, Retain, Retained, Spare};
+use alibi_log::calls::{
+    Doomed, EndPrune, FindPrunable, HeldSessions, IdleHolds, Refusal, Reply, Retain, Retained, Spare,
+};
 use alibi_log::{Filter, Hold, Pruned, is_archived};
 use alibi_records::receipts::Day;
 use alibi_records::roster::Role;
@@ -192,7 +194,8 @@ impl Retention<'_> {
         for shard in 0..self.shards.len() {
             while !self.prune_shard(shard, &FindPrunable { before, keep_days }, &mut done).await? {}
         }
-        self.session.delete_spent_copies(Folder::lock).await
+        self.session.delete_spent_copies(Folder::lock).await?;
+        self.session.folder.delete_pruned_copies()
     }
 
     /// A session goes on in another shard when its own is full or silent, so every shard has a say.
@@ -257,6 +260,7 @@ impl Retention<'_> {
             let records = state.pruned.iter().map(|it| &it.record);
             records.filter(|pruned| Some(pruned.leaves.start) == start).for_each(&mut *done);
         }
+        self.session.folder.note_prune(self.call(shard, &EndPrune(*age)).await?)?;
         Ok(true)
     }
 }

@@ -205,11 +205,16 @@ fn a_restore_takes_back_a_held_story_that_lies_between_pruned_segments() {
 
 /// The story `later` is then only in the stores `a` and `b`.
 fn restored_without_its_stores() -> Network {
+    restored_without_its_stores_after(|_| ())
+}
+
+fn restored_without_its_stores_after(last: fn(&Network)) -> Network {
     let mut network = Network::start();
     network.join("ana");
     network.run(&["admin", "backup", "backup"]).ok();
     network.archive_in(["a", "b"]);
     network.prove_and_drop("later");
+    last(&network);
     network.stop("log");
     let stores = ["a", "b"].map(|store| (network.path(store), network.path(&format!("unmounted {store}"))));
     stores.iter().for_each(|(store, away)| fs::rename(store, away).unwrap());
@@ -226,6 +231,16 @@ fn a_prune_reaches_what_a_restore_could_not_see_in_the_stores() {
     assert!(!left().is_empty());
     network.prune_everything();
     eventually("the stores are swept", || left().pop().map_or(Ok(()), Err));
+}
+
+#[test]
+fn a_prune_after_one_restore_is_carried_out_on_the_copy_of_the_next() {
+    let mut network = restored_without_its_stores_after(|network| _ = network.run(&["admin", "backup", "newer"]).ok());
+    network.prune_everything();
+    network.stop("log");
+    network.restore(&["newer", "--group", "log-0"]);
+    network.await_status("archive: ");
+    assert!(network.run(&["retention", "show"]).ok().contains("no receipts"));
 }
 
 #[test]

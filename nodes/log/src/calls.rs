@@ -284,6 +284,16 @@ pub struct FindPrunable {
     pub keep_days: Option<u16>,
 }
 
+/// From the operator to the leader, once she has pruned all that she can: what a restore must know of that.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct EndPrune(pub FindPrunable);
+
+impl Call for EndPrune {
+    const NAME: &'static str = "log.pruned";
+    const MAX_REPLY: usize = Retain::MAX_REPLY;
+    type Reply = Reply<crate::Prune>;
+}
+
 /// A segment that may be deleted for as long as it and the holds are as they were.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Doomed {

@@ -18,8 +18,8 @@ use crate::archiving::{self, Configured};
 use crate::attempts::{Census, FindAttempts, Finder, Locate, Vouch, hand_over};
 use crate::calendar::Calendar;
 use crate::calls::{
-    AskScope, Consistency, FindPrunable, GetStatus, GetWitnesses, HeldSessions, IdleHolds, Latest, Losses, Open, Read,
-    Retain, Spare, Submit, Trial,
+    AskScope, Consistency, EndPrune, FindPrunable, GetStatus, GetWitnesses, HeldSessions, IdleHolds, Latest, Losses,
+    Open, Read, Retain, Spare, Submit, Trial,
 };
 use crate::check::{Checker, IN_TOUCH};
 use crate::cosigning::{Cosigner, Cosigning};
@@ -219,6 +219,8 @@ fn serve(node: &Node, log: Arc<Reading>, cosigning: Arc<Cosigning>, intake: Inta
     node.serve(operator.clone(), move |_, call: HeldSessions| obeying::held_sessions(it.clone(), call));
     let it = log.clone();
     node.serve(operator.clone(), move |_, call: IdleHolds| obeying::idle_holds(it.clone(), call));
+    let it = log.clone();
+    node.serve(operator.clone(), move |caller, call: EndPrune| obeying::end_prune(it.clone(), caller, call));
     let it = log.clone();
     node.serve(operator.clone(), move |_, call: Spare| obeying::spare(it.clone(), call));
     node.serve(operator, move |_, _: GetStatus| std::future::ready(status(&log, &intake)));

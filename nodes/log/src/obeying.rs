@@ -7,12 +7,12 @@ use alibi_base::PublicKey;
 use alibi_records::receipts::{Day, SessionId};
 use alibi_replica::Unavailable;
 
-use crate::Filter;
-use crate::calls::{Doomed, FindPrunable, HeldSessions, IdleHolds, Refusal, Reply, Retain, Retained, Spare};
+use crate::calls::{Doomed, EndPrune, FindPrunable, HeldSessions, IdleHolds, Refusal, Reply, Retain, Retained, Spare};
 use crate::keeping::{followed, idle, older, unheld, without};
 use crate::machine::{Archival, Command, Log, Outcome};
 use crate::reading::{Reading, unavailable};
 use crate::store::{Segment, Source};
+use crate::{Filter, Prune};
 
 pub async fn retain(log: Arc<Reading>, operator: PublicKey, order: Retain) -> Reply<Retained> {
     let command = match order {
@@ -73,6 +73,17 @@ pub async fn find_prunable(log: Arc<Reading>, age: FindPrunable) -> Reply<Vec<Do
         Ok(doomed.into_iter().map(doom).collect())
     })
     .await
+}
+
+pub async fn end_prune(log: Arc<Reading>, ordered_by: PublicKey, EndPrune(age): EndPrune) -> Reply<Prune> {
+    let (ordered_on, epoch) = (log.calendar.today().await?, log.replica.epoch().ok_or(Unavailable::CatchingUp)?);
+    let before = match first_kept(age, ordered_on) {
+        Ok(before) => before,
+        Err(why) => return Ok(Err(why)),
+    };
+    let left = move |state: &Log| (state.standing_holds(), state.kept_before(before));
+    let (holds, kept) = log.replica.read(left).await?;
+    Ok(Ok(Prune { shard: log.shard, epoch, before, holds, kept, ordered_by, ordered_on }))
 }
 
 pub async fn held_sessions(log: Arc<Reading>, HeldSessions { holds, after }: HeldSessions) -> Reply<Vec<SessionId>> {

@@ -2,6 +2,7 @@
 
 mod histories;
 mod lost;
+mod pruning_again;
 mod saving_again;
 pub(crate) mod taking_back;
 
@@ -19,15 +20,16 @@ use alibi_stores::Store;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
+use self::pruning_again::spare;
 use self::saving_again::prune_shared_part;
 use self::taking_back::{BROUGHT_BYTES, TakenBack, TakingBack};
 use crate::archiving::Settings;
 use crate::calls::Retained;
 use crate::days::Span;
-use crate::keeping::{foreign_to, may_be_held};
-use crate::machine::{Archival, Command, Log};
+use crate::keeping::may_be_held;
+use crate::machine::{Command, Log};
 use crate::store::{Archive, Key, Limits, Source};
-use crate::{Filter, FirstOrders, Head, Hold, Orders, Pruning};
+use crate::{Filter, FirstOrders, Head, Hold, Orders, Prunes, Pruning};
 
 /// A shard was restored, so it may lack receipts that it had saved on these days.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +89,7 @@ pub struct Restoring<'a> {
     /// An empty source stands for a shard that was absent on this day, if known.
     pub absent_on: Option<Day>,
     pub orders: &'a Orders,
+    pub prunes: &'a Prunes,
     /// Whether an earlier restore [lacked a hold](Plan::lacks_a_hold).
     pub has_lost_holds: bool,
     /// The register, after the move to the new epoch.
@@ -143,6 +146,7 @@ impl Restoring<'_> {
         let store = self.archive.map(Store::in_folder).transpose().map_err(io::Error::other)?;
         let (stores, keys) = self.own_archive().map_err(io::Error::other)?.unzip();
         let (absent_on, epoch, has_lost_holds) = (self.absent_on, self.moved.epoch, self.has_lost_holds);
+        let prunes = self.prunes.of_shard(shard);
         spawn_blocking(move || {
             let mut copy: Log = source.replay(&Limits::FORMAT_1)?;
             let mut known = orders.clone();
@@ -156,24 +160,16 @@ impl Restoring<'_> {
             let archive = Arc::new(Archive::new(stores.into_iter().flatten().chain(store).collect()));
             let prunings = Vec::from_iter(orders.pruned.iter().filter(|it| it.record.shard == shard));
             let own = BTreeSet::from_iter(copy.segments().iter().map(|it| (it.leaves.start, it.day)));
-            let unknown =
-                prunings.iter().filter(|it| it.forked && !own.contains(&(it.record.leaves.start, it.record.day)));
-            let keeps = |day: &Day| {
-                copy.segments().iter().any(|it| {
-                    it.pruned.is_none()
-                        && it.day <= *day
-                        && !prunings
-                            .iter()
-                            .any(|gone| (gone.record.leaves.start, gone.record.day) == (it.leaves.start, it.day))
-                })
-            };
-            let pruned_elsewhere = unknown.map(|it| it.record.day).max().filter(keeps);
+            let (copied, holds) = ((source.epoch(), copy.tree().size), orders.holds.values());
+            let holds = Vec::from_iter(holds.filter_map(|hold| hold.filter.clone()));
             let (filed, seen) = head.as_ref().map(|head| (head.filed(), &head.spans[..])).unwrap_or_default();
             let taking = keys.as_deref().map(|keys| TakingBack {
                 archive: &archive,
                 live,
                 keys,
                 prunings: &prunings,
+                prunes: &prunes,
+                holds: &holds,
                 filed,
                 brought_bytes: BROUGHT_BYTES,
             });
@@ -183,10 +179,20 @@ impl Restoring<'_> {
             let mut commands = Vec::from_iter(absent_on.map(Command::Date));
             taken_back.iter_mut().for_each(|taken| commands.append(&mut taken.commands));
             commands.extend(carry_out(&mut copy, Some(archive.clone()), &orders, shard, spans)?);
+            let files = Source { archive: Some(archive.clone()), ..copy.source() };
+            prunes.repeat(&mut copy, &files, copied, &mut commands)?;
             if let Some((taking, taken)) = taking.zip(taken_back.as_mut()) {
                 taking.save_again(&mut copy, taken)?;
                 commands.append(&mut taken.commands);
             }
+            let unknown =
+                prunings.iter().filter(|it| it.forked && !own.contains(&(it.record.leaves.start, it.record.day)));
+            let named = BTreeSet::from_iter(prunings.iter().map(|it| (it.record.day, it.record.leaves.start)));
+            let keeps = |day: &Day| {
+                let kept = copy.kept_before(Day(day.0.saturating_add(1)));
+                kept.difference(&named).any(|&(day, start)| own.contains(&(start, day)))
+            };
+            let pruned_elsewhere = unknown.map(|it| it.record.day).max().filter(keeps);
             let pruned = prunings.iter().map(|it| &it.record);
             let unpruned_days = pruned.filter(|gone| copy.still_has(gone).is_some()).map(|gone| gone.day).collect();
             Ok(Plan {
@@ -232,17 +238,11 @@ pub(crate) fn carry_out(
     let mut done = Vec::new();
     let mut apply = |copy: &mut Log, command: Command| order(copy, command, &mut done);
     orders.holds.clone().into_iter().try_for_each(|(name, hold)| apply(copy, Command::Hold { name, hold }))?;
-    let holds = Vec::from_iter(copy.holds().into_values().filter_map(|hold| hold.filter));
+    let holds = copy.standing_holds();
     let (files, mut forks, mut held) = (Source { archive, ..copy.source() }, Vec::new(), Vec::new());
     for Pruning { record, forked, branches } in orders.pruned.iter().filter(|it| it.record.shard == shard) {
         let Some(segment) = copy.still_has(record).map(|number| copy.segments()[number].clone()) else { continue };
-        // No command reads the archive. One that cannot be read spares nothing, so audits of its day fail.
-        if files.is_away(&segment.runs_file())
-            && !holds.is_empty()
-            && let Ok(spared) = foreign_to(&files, &segment, holds.clone())
-        {
-            apply(copy, Command::Archive(Archival::Spare(segment.leaves.start, spared)))?;
-        }
+        spare(&files, &segment, &holds).into_iter().try_for_each(|command| apply(copy, command))?;
         if *forked {
             let branches = Vec::from_iter(branches.iter().copied());
             if may_be_held(&files, &segment, &holds) {

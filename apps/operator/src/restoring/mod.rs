@@ -106,6 +106,7 @@ impl Session {
         for Copy { group, held, .. } in &copies {
             folder.homes_of(&folder.group(group.shard)?)?;
             held.iter().try_for_each(|(copy, _)| Source::open(copy, &keys)?.verify())?;
+            group.shard.map(|_| folder.prunes()).transpose()?;
         }
         if folder.orders()?.directory.members.is_empty() {
             tell("Only a release before 0.4 has used this folder: repeat any order given since the copy.".into());
@@ -339,6 +340,7 @@ impl Folder {
                     absent_on: *absent_on,
                     has_lost_holds: self.has_lost_holds()?,
                     orders: &orders.log,
+                    prunes: &self.prunes()?,
                     moved,
                 };
                 let plan = restoring.plan().await?;
@@ -363,7 +365,7 @@ impl Folder {
                 let mut aside = (1..).map(|n| home.path().join(format!("data.old-{n}")));
                 let aside = aside.find(|path| !path.exists()).context("no free name")?;
                 fs::rename(home.data(), &aside)?;
-                tell(format!("{} has that home's earlier data, unencrypted. No command deletes it.", aside.display()));
+                tell(format!("{} has that home's earlier data, unencrypted.", aside.display()));
             }
             fs::rename(fresh(home), home.data())?;
             crate::unfinished::sync_folder(home.path())?;

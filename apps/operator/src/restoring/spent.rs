@@ -1,9 +1,11 @@
-//! Deleting the receipts that a restore has put into the operator's folder, once their shard runs on its hosts.
+//! Deleting the receipts that a restore has left in the operator's folder, once their shard runs on its hosts or they
+//! are pruned.
 
 use std::fs;
+use std::path::{Path, PathBuf};
 
 use alibi_base::Home;
-use alibi_replica::{Admin, Examined, Phase, Status, as_restored};
+use alibi_replica::{Admin, Examined, Phase, Status, as_restored, examine};
 use anyhow::Context;
 
 use super::clear;
@@ -29,14 +31,13 @@ impl Session {
             let is_spent = |home: &Home| !replicas.is_empty() && as_restored(&home.data()).is_some_and(is_passed);
             for home in homes.iter().filter(|home| is_spent(home) || home.path().join(SPENT).exists()) {
                 let delete = || {
-                    let (_folder, spent) = (lock(&self.folder)?, home.path().join(SPENT));
-                    clear(&spent)?;
+                    let _folder = lock(&self.folder)?;
+                    clear(&home.path().join(SPENT))?;
                     // Another restore may have had the lock.
                     if is_spent(home) {
-                        fs::rename(home.data(), &spent)?;
-                        sync_folder(home.path())?;
+                        delete_whole(home, &home.data())?;
                     }
-                    anyhow::Ok(clear(&spent)?)
+                    anyhow::Ok(())
                 };
                 let blame = || format!("cannot delete the receipts that a restore left in {}", home.path().display());
                 delete().with_context(blame)?;
@@ -44,6 +45,43 @@ impl Session {
         }
         Ok(())
     }
+}
+
+impl Folder {
+    /// Deletes each `data.old-N` of a shard that has only pruned receipts. One that cannot be read to its end stays.
+    pub(crate) fn delete_pruned_copies(&self) -> anyhow::Result<()> {
+        let groups = self.groups()?;
+        let is_pruned = |data: &Path| {
+            // A replica may have set older disks aside in it.
+            let is_whole = entries(data, "aside").next().is_none();
+            let copy = examine(data).ok().filter(|copy| is_whole && !copy.is_damaged)?;
+            let shard = groups.iter().find(|it| it.members.iter().any(|peer| copy.members.contains(peer)))?.shard?;
+            self.prunes().ok()?.leave_nothing_of(data, shard, self.orders().ok()?.log).ok()
+        };
+        for home in [self.hosts().all()?, self.retired()?].concat() {
+            for data in entries(home.path(), "data.old-").filter(|data| is_pruned(data) == Some(true)) {
+                let _folder = self.lock()?;
+                // Another prune may have had the lock, and then a restore.
+                if is_pruned(&data) == Some(true) {
+                    delete_whole(&home, &data).with_context(|| format!("cannot delete {}", data.display()))?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn entries(folder: &Path, prefix: &str) -> impl Iterator<Item = PathBuf> {
+    let all = fs::read_dir(folder).into_iter().flatten().flatten();
+    all.filter(move |it| it.file_name().to_string_lossy().starts_with(prefix)).map(|it| it.path())
+}
+
+fn delete_whole(home: &Home, data: &Path) -> anyhow::Result<()> {
+    let spent = home.path().join(SPENT);
+    clear(&spent)?;
+    fs::rename(data, &spent)?;
+    sync_folder(home.path())?;
+    Ok(clear(&spent)?)
 }
 
 /// Whether the replica shows that a majority has all of the copy, on other disks. After another restore it may have less.

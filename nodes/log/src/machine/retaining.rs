@@ -33,6 +33,16 @@ impl Log {
         Ok(State::decode(saved)?.all_holds())
     }
 
+    pub fn standing_holds(&self) -> Vec<Filter> {
+        self.state.holds.values().cloned().collect()
+    }
+
+    /// The day and first leaf of each segment that is left from before that day.
+    pub fn kept_before(&self, before: Day) -> BTreeSet<(Day, u64)> {
+        let kept = self.state.segments.iter().filter(|segment| segment.pruned.is_none() && segment.day < before);
+        kept.map(|segment| (segment.day, segment.leaves.start)).collect()
+    }
+
     /// Changes whenever a hold does.
     pub fn holds_mark(&self) -> Hash {
         Hash::of("alibi holds", &(&self.state.holds, &self.state.hold_versions))
@@ -59,7 +69,7 @@ impl Log {
         match self.state.segments.iter().position(same) {
             Some(number) if self.state.segments[number].pruned.is_some() => {}
             Some(number) if self.holds_mark() == doomed.holds => {
-                let holds = self.state.holds.values().cloned().collect();
+                let holds = self.standing_holds();
                 Arc::make_mut(&mut self.state.spared).note(&self.state.segments[number], holds);
                 self.delete(number, operator, today)?
             }
@@ -144,7 +154,7 @@ impl Log {
     /// For one that was dropped, the restore has said that.
     fn delete_again(&mut self, number: usize, gone: &Pruned) -> io::Result<()> {
         let segment = &self.state.segments[number];
-        let holds = Vec::from_iter(self.state.holds.values().cloned());
+        let holds = self.standing_holds();
         if self.state.is_on_disk(segment) && holds.iter().any(|hold| with_eve(hold).takes_day(segment.day)) {
             let holds = foreign_to(&self.source(), segment, holds)?;
             Arc::make_mut(&mut self.state.spared).note(segment, holds);

@@ -55,22 +55,28 @@ impl TakingBack<'_> {
 
     /// Returns whether that was all of them.
     fn save_unpruned(&self, copy: &mut Log, mut lost: Lost, taken: &mut TakenBack) -> io::Result<bool> {
-        let (all, spared) = (lost.records(), self.spared(copy, lost.segment.day, taken.pruned_before));
+        let (all, spared) = (lost.records(), self.spared(copy, &lost.segment, taken.pruned_before));
         let spared = Vec::from_iter(spared.iter().map(Filter::caseless_matcher));
         lost.retain(|context, _| spared.iter().any(|filter| filter.takes_session(&context.session)));
         taken.receipts += append(copy, &lost, &mut taken.commands)?;
         Ok(lost.records() == all)
     }
 
-    /// Filters for the receipts of this day that no prune has taken. In doubt, a hold stood before the prune.
-    fn spared(&self, copy: &Log, day: Day, pruned_before: Option<Day>) -> Vec<Filter> {
-        let own = copy.segments().iter().filter_map(|segment| segment.pruning(0));
+    /// Filters for the receipts of a stray that no prune has taken. In doubt, a hold stood before the prune.
+    fn spared(&self, copy: &Log, stray: &Segment, pruned_before: Option<Day>) -> Vec<Filter> {
+        let (day, own) = (stray.day, copy.segments().iter().filter_map(|segment| segment.pruning(0)));
         let pruned = Vec::from_iter(self.prunings.iter().map(|it| it.record.clone()).chain(own));
-        if pruned_before <= Some(day) && pruned.iter().all(|gone| gone.day < day) {
+        let is_named = |gone: &Pruned| (gone.day, gone.leaves.start) == (day, stray.leaves.start);
+        let is_unpruned = match self.prunes.last_after(day) {
+            Some(prune) => prune.has_kept(stray) && !pruned.iter().any(is_named),
+            // A prune that was cut short, or given by release 0.7 or from another folder, has left only these signs.
+            None => pruned_before <= Some(day) && pruned.iter().all(|gone| gone.day < day),
+        };
+        if is_unpruned {
             return vec![Filter::default()];
         }
         let spared_it = |gone: &Pruned, hold: &Filter| gone.day != day || !copy.has_pruned_without(gone, hold);
-        let holds = copy.holds().into_values().filter_map(|hold| hold.filter);
+        let holds = copy.standing_holds().into_iter();
         holds.filter(|hold| with_eve(hold).takes_day(day) && pruned.iter().all(|gone| spared_it(gone, hold))).collect()
     }
 }

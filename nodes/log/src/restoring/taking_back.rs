@@ -11,11 +11,11 @@ use alibi_records::receipts::Day;
 
 use super::histories::{Found, chosen, witnessed_row};
 use super::lost::Lost;
-use crate::Pruning;
 use crate::archiving::COPIES;
 use crate::days::Span;
 use crate::machine::{Archival, Command, Log};
 use crate::store::{Archive, Contents, Key, Object, Segment, Source};
+use crate::{Filter, Prunes, Pruning};
 
 /// The replicas hold all that they are brought in memory as they start.
 pub const BROUGHT_BYTES: u64 = 1 << 30;
@@ -50,6 +50,10 @@ pub struct TakingBack<'a> {
     pub keys: &'a [Key],
     /// The shard's own. Nothing that they name is taken.
     pub prunings: &'a [&'a Pruning],
+    /// The same, by their days.
+    pub prunes: &'a Prunes,
+    /// Those that stand after the restore.
+    pub holds: &'a [Filter],
     /// The spans of the tree that the witnesses last saw.
     pub filed: &'a [Span],
     /// How much of it the replicas get on their own disks. The rest stays where it lies.
@@ -74,6 +78,9 @@ impl TakingBack<'_> {
         });
         let (brought, mut newest_unwitnessed) = (BTreeSet::from_iter(brought), Day(0));
         for (place, found) in found.into_iter().enumerate().filter(|(place, _)| chosen.contains(place)) {
+            if !row.contains(&place) && self.is_pruned(copy, &found, key) {
+                continue;
+            }
             if let (Ok(adoption), true) = (&found.whole, brought.contains(&place) && found.fits(copy)) {
                 let archived = Source::of_stray(copy.files(), self.archive, key, &adoption.object)?;
                 taken.bring(copy, archived)?;
@@ -98,6 +105,16 @@ impl TakingBack<'_> {
             taken.order(copy, Command::Date(Day(day.saturating_add(1))))?;
         }
         Ok(taken)
+    }
+
+    /// Whether a prune of its day would have had the stores swept of it. Behind a later day, it may be misdated instead.
+    fn is_pruned(&self, copy: &Log, found: &Found, key: Key) -> bool {
+        let (Ok(adoption), Some(prune)) = (&found.whole, self.prunes.last_after(found.segment.day)) else {
+            return false;
+        };
+        let is_taken = |(files, segment)| prune.takes(&files, &segment, self.holds);
+        copy.segments().iter().all(|earlier| earlier.day < prune.before)
+            && Source::of_stray(copy.files(), self.archive, key, &adoption.object).is_ok_and(is_taken)
     }
 
     /// Reads through every segment that goes beyond the copy, and returns the key that opens the latest.

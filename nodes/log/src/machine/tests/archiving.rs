@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use alibi_records::witness::Epoch;
 use alibi_stores::Store;
 use tokio::time::{Instant, advance};
 
@@ -12,6 +13,7 @@ use crate::archiving::settling::Settling;
 use crate::archiving::sweeping::sweep;
 use crate::restoring::taking_back::TakingBack;
 use crate::store::{Archive, Contents, Custody, Key, Keyed, Object, Packer, SEALED_BYTES, Source};
+use crate::{Prune, Prunes};
 
 const BOTH: [usize; 2] = [0, 1];
 
@@ -77,6 +79,15 @@ impl Stores {
                 .unwrap();
         }
         log.apply(Command::Archive(Archival::PruneStrays(before))).unwrap();
+    }
+
+    /// The same in that epoch. Returns what the operator's folder keeps of it.
+    fn prune_in(&self, epoch: u64, log: &mut Log, before: Day) -> Prunes {
+        self.prune(log, before);
+        let (holds, kept, mut prunes) = (log.standing_holds(), log.kept_before(before), Prunes::default());
+        let (epoch, ordered_by, ordered_on) = (Epoch(epoch), PublicKey([0; 32]), Day(200));
+        prunes.note(Prune { shard: 0, epoch, before, holds, kept, ordered_by, ordered_on });
+        prunes
     }
 
     /// Sweeps the first store, and returns the day of each segment that is left there.
@@ -316,15 +327,23 @@ async fn a_prune_of_days_that_only_the_stores_have_outlasts_a_restart_and_a_shor
 /// As a restore does, with the orders that this log has had and the witnesses' `spans`. Returns the days that are left.
 ///
 /// The replicas have room for about one segment.
-fn restore_beside(copy: &mut Log, log: &Log, stores: &Stores, mut spans: Vec<Span>) -> Vec<Day> {
+fn restore_beside(copy: &mut Log, log: &Log, stores: &Stores, spans: Vec<Span>) -> Vec<Day> {
+    restore_after(&Prunes::default(), copy, log, stores, spans)
+}
+
+/// The same, with a folder that has these prunes. The copy is of the first epoch.
+fn restore_after(prunes: &Prunes, copy: &mut Log, log: &Log, stores: &Stores, mut spans: Vec<Span>) -> Vec<Day> {
+    let (copied, holds) = ((Epoch(0), copy.tree().size), &log.standing_holds());
     let (key, mut orders) = (log.catalogue().unwrap().key, Orders::default());
     orders.learn(&[Retained { holds: log.holds(), pruned: log.prunings(0), ..Retained::default() }]);
     let (archive, prunings) = (&stores.open(), &Vec::from_iter(&orders.pruned));
-    let brought_bytes = log.segments().iter().map(Segment::bytes).max().unwrap();
-    let taking = TakingBack { archive, live: 2, keys: &[key], prunings, filed: &spans.clone(), brought_bytes };
+    let brought_bytes = log.segments().iter().map(Segment::bytes).max().unwrap_or(0);
+    let taking =
+        TakingBack { archive, live: 2, keys: &[key], prunings, prunes, holds, filed: &spans.clone(), brought_bytes };
     let mut taken = taking.give_to(copy).unwrap();
     spans.extend(taken.doubt(&spans));
     carry_out(copy, Some(stores.open()), &orders, 0, spans).unwrap();
+    prunes.repeat(copy, &stores.source(copy), copied, &mut Vec::new()).unwrap();
     taking.save_again(copy, &mut taken).unwrap();
     *copy = Log::open(&copy.limits, Some(&copy.save()), copy.files.clone()).unwrap();
     assert_eq!(copy.disk_bytes(), files(copy).iter().map(|(bytes, _)| bytes.len() as u64).sum::<u64>());
@@ -458,9 +477,18 @@ async fn a_restore_takes_segments_back_where_they_lie_with_their_tree_totals_and
     aside(|| {
         stores.take_all(&mut log);
         let (archive, keys) = (&stores.open(), &[log.catalogue().unwrap().key]);
-        let taken = TakingBack { archive, live: 2, keys, prunings: &[], filed: &[], brought_bytes: 0 }
-            .give_to(&mut copy)
-            .unwrap();
+        let taken = TakingBack {
+            archive,
+            live: 2,
+            keys,
+            prunings: &[],
+            prunes: &Prunes::default(),
+            holds: &[],
+            filed: &[],
+            brought_bytes: 0,
+        }
+        .give_to(&mut copy)
+        .unwrap();
         assert!(50 * codec::encode(&taken.commands).len() < log.stored_bytes() as usize);
         let kept = |log: &Log| {
             let attempts = log.files.read("items", 0, log.files.len("items") as usize).unwrap();
@@ -585,8 +613,7 @@ async fn another_historys_segments_are_pruned_by_their_days_unless_its_clock_was
 
 /// The pruning names the leaves under which they were saved again.
 #[tokio::test]
-#[should_panic(expected = "a known issue")]
-async fn known_issue_receipts_that_were_saved_again_and_pruned_stay_away_from_a_copy_with_their_first_leaves() {
+async fn receipts_that_were_saved_again_and_pruned_stay_away_from_a_copy_with_their_first_leaves() {
     let days = [(1, 1), (9, 9)];
     let (mut copy, mut lost, mut shard) =
         (log_of_days(&days).await, log_of_days(&days).await, log_of_days(&[(3, 3), (4, 4)]).await);
@@ -595,11 +622,113 @@ async fn known_issue_receipts_that_were_saved_again_and_pruned_stay_away_from_a_
         stores.take_all(&mut lost);
         restore_beside(&mut shard, &lost, &stores, Vec::new());
         assert_eq!(stores.days_in(&shard), [3, 4, 1]);
-        stores.prune(&mut shard, Day(2));
-        restore_in_place_of(&mut copy, &mut shard, &stores);
+        let prunes = stores.prune_in(1, &mut shard, Day(2));
+        shard.apply(begin()).unwrap();
+        restore_after(&prunes, &mut copy, &shard, &stores, shard.spans());
         stores.days_in(&copy)
     });
-    assert!(!left.contains(&1), "a known issue");
+    assert!(!left.contains(&1));
+}
+
+/// A shard that has an archive, and has lost all that the stores have.
+fn emptied(mut shard: Log) -> Log {
+    shard.apply(begin()).unwrap();
+    shard.apply(Command::Restored { orders: Default::default(), today: Day(9) }).unwrap();
+    shard
+}
+
+#[tokio::test]
+async fn a_copy_misses_no_dropped_segment_that_was_swept_as_a_stray_and_keeps_those_of_any_hold() {
+    let mut shard = emptied(log_of_days(&[]).await);
+    with_archived_days(&[(4, 1), (1, 2), (2, 3), (4, 4), (9, 9)], move |mut copy, stores, _| {
+        hold(&mut shard, "then", 1, Some(story(1)));
+        let prunes = stores.prune_in(1, &mut shard, Day(4));
+        hold(&mut shard, "then", 2, None);
+        hold(&mut shard, "since", 1, Some(story(2)));
+        restore_after(&prunes, &mut copy, &shard, &stores, Vec::new());
+        assert_eq!([stores.days_in(&copy), stores.swept(&copy)], [vec![2, 3, 4, 9], vec![2, 3, 4]]);
+        assert!(stores.view(&copy).page(&story(2), copy.tree().size, Cursor::default()).is_ok());
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn strays_of_pruned_days_that_no_sweep_has_reached_stay_away_from_an_older_copy() {
+    for (own, left) in [(&[][..], &[2, 4][..]), (&[(3, 6); 4], &[6, 6, 6, 6, 2, 4])] {
+        let (mut copy, mut shard) = (log_of_days(own).await, emptied(log_of_days(&[]).await));
+        with_archived_days(&[(4, 1), (1, 2), (4, 4), (9, 9)], move |_, stores, _| {
+            hold(&mut shard, "case", 1, Some(story(1)));
+            let prunes = stores.prune_in(1, &mut shard, Day(4));
+            assert_eq!(restore_after(&prunes, &mut copy, &shard, &stores, Vec::new()), [Day(1)]);
+            assert_eq!(stores.days_in(&copy), left);
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_segment_that_a_prune_kept_for_a_released_hold_is_saved_again_whole() {
+    let mut copy = log_of_days(&[(3, 6); 3]).await;
+    with_archived_days(&[(1, 1), (4, 2), (9, 9)], move |mut log, stores, _| {
+        hold(&mut log, "case", 1, Some(story(1)));
+        let prunes = stores.prune_in(0, &mut log, Day(4));
+        hold(&mut log, "case", 2, None);
+        restore_after(&prunes, &mut copy, &log, &stores, Vec::new());
+        assert_eq!(stores.days_in(&copy), [6, 6, 6, 1]);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_restore_deletes_nothing_that_was_misdated_or_saved_after_a_prune_or_has_the_leaves_of_what_it_kept() {
+    for (epoch, own, days) in
+        [(0, &[][..], &[(4, 1)][..]), (1, &[], &[(4, 8), (4, 1)]), (1, &[(1, 1), (9, 9)], &[(4, 1)])]
+    {
+        let (mut copy, mut shard) = (log_of_days(days).await, emptied(log_of_days(own).await));
+        let stores = Stores::given_to(&mut copy);
+        aside(|| {
+            hold(&mut shard, "case", 1, Some(story(1)));
+            let prunes = stores.prune_in(epoch, &mut shard, Day(4));
+            hold(&mut shard, "case", 2, None);
+            restore_after(&prunes, &mut copy, &shard, &stores, Vec::new());
+            assert!(stores.days_in(&copy).contains(&1), "{days:?}");
+        });
+    }
+}
+
+/// Nothing shows that it had no held receipt, and a store may yet give it back.
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_under_a_hold_a_copy_misses_no_dropped_segment_that_was_swept_as_a_stray() {
+    let (mut copy, mut shard) = (log_of_days(&[(4, 1), (9, 9)]).await, emptied(log_of_days(&[]).await));
+    let stores = Stores::given_to(&mut copy);
+    aside(|| {
+        stores.take_all(&mut copy);
+        hold(&mut shard, "case", 1, Some(story(1)));
+        let prunes = stores.prune_in(1, &mut shard, Day(4));
+        assert!(stores.swept(&shard).is_empty());
+        BOTH.iter().for_each(|&store| fs::remove_dir_all(stores.folder(store)).unwrap());
+        restore_after(&prunes, &mut copy, &shard, &stores, Vec::new());
+    });
+    assert_eq!(copy.oldest(), Some(Day(9)), "a known issue");
+}
+
+/// It looks as if the second history's clock had been set back.
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_a_third_historys_days_are_pruned_although_they_were_taken_back_behind_the_seconds() {
+    let (mut copy, mut first) = (log_of_days(&[(5, 40)]).await, log_of_days(&[(1, 1), (2, 2), (3, 3), (9, 9)]).await);
+    let (mut second, stores) = (log_of_days(&[(1, 1), (4, 30), (9, 31)]).await, Stores::given_to(&mut first));
+    let left = aside(|| {
+        second.apply(begin()).unwrap();
+        [&mut first, &mut second].into_iter().for_each(|log| drop(stores.take_all(log)));
+        let spans = copy.spans();
+        restore_beside(&mut copy, &second, &stores, spans);
+        assert!(stores.days_in(&copy).contains(&3));
+        stores.prune(&mut copy, Day(20));
+        stores.days_in(&copy)
+    });
+    assert_eq!(left, [40, 30], "a known issue");
 }
 
 #[tokio::test]
@@ -665,6 +794,7 @@ async fn a_restore_with_new_witnesses_takes_back_what_the_archive_has_and_calls_
         shard: 0,
         absent_on,
         orders,
+        prunes: &Prunes::default(),
         has_lost_holds: false,
         moved,
     };

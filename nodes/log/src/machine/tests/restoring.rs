@@ -29,6 +29,7 @@ async fn restored(logged: &[Command], witnessed: EntryId, orders: &Orders) -> (L
         absent_on: None,
         has_lost_holds: false,
         orders,
+        prunes: &Default::default(),
         moved,
     };
     let plan = restoring.plan().await.unwrap();
