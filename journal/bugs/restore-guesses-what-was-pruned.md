@@ -14,19 +14,22 @@
 | A restore meets | It does |
 |---|---|
 | A segment of its copy, of a pruned day | Deletes it if the copy's epoch is earlier than the prune's, which shows without a date that the segment is older. It stays if the shard kept one with its day and first leaf, if a hold of then or now may take it, or if it lies behind a later day. |
-| Such a segment in the stores | Leaves it there, on the same terms, unless the witnessed tree has it. The prune must be of a later day than the segment. |
+| Such a segment in the stores | Saves again only what was held then or is now. It takes all if the witnessed tree has it, if it lies behind a later day, or if a hold with dates may need it. The prune must be of a later day than the segment. |
 | A stray that the prune had kept in the shard | Saves all of it again, even if its hold has ended. The guess had left it out. |
 
 The guess remains for a prune that was cut short, or given by 0.7.0 or from another folder.
 
-**Test.** In `nodes/log/src/machine/tests/archiving.rs`: `a_copy_from_before_a_prune_is_given_the_held_strays_of_its_days` and the nine after it. The last two are expected to fail.
+**Test.** In `nodes/log/src/machine/tests/archiving.rs`: `a_copy_from_before_a_prune_is_given_the_held_strays_of_its_days` and the ten after it. The last three are expected to fail.
 On the real programs, `a_prune_after_one_restore_is_carried_out_on_the_copy_of_the_next`.
+
+Random runs of restores, holds and prunes found two faults in the first version. It left out strays that were held at the prune and released since, and took a held stray back whole.
 
 **Cost.** One more call to each shard and one more write in a prune. A hold that was placed after a prune can bring back receipts that a store or the copy still has.
 
 **Still open.**
 
 - Under a hold, a copy keeps a dropped segment that cannot be read, or that was held at the prune. If the stores were swept of it, `status` says `archive_lost`. Deleting it could lose a held receipt when a store returns.
+- A segment of the copy stays whole if a hold takes any of its sessions, on whatever day. So does one in the stores, under a hold with dates. Pruned receipts can come back with it. Its sessions may go on in a segment that is lost, so nothing shows that the hold has no need of it.
 - A third history's days can wait behind the second's. No segment says its epoch, so they look like days of a clock that was set back, which a prune must keep.
 
 **Not chosen.** Deleting a copy's segments by day and holds alone. The record of such a deletion has the stores swept of any segment with that day and first leaf, which may be one that the prune kept.

@@ -13,7 +13,7 @@ use crate::{Filter, Hold, Orders, Prune, Pruned, Prunes};
 
 impl Prune {
     /// Whether it leaves nothing of a segment of its days. What is held `now` stays too, as it does in the stores.
-    pub(super) fn takes(&self, files: &Source, segment: &Segment, now: &[Filter]) -> bool {
+    fn takes(&self, files: &Source, segment: &Segment, now: &[Filter]) -> bool {
         !self.has_kept(segment) && !may_be_held(files, segment, &[&self.holds, now].concat())
     }
 }

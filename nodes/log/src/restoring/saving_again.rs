@@ -67,7 +67,8 @@ impl TakingBack<'_> {
         let (day, own) = (stray.day, copy.segments().iter().filter_map(|segment| segment.pruning(0)));
         let pruned = Vec::from_iter(self.prunings.iter().map(|it| it.record.clone()).chain(own));
         let is_named = |gone: &Pruned| (gone.day, gone.leaves.start) == (day, stray.leaves.start);
-        let is_unpruned = match self.prunes.last_after(day) {
+        let prune = self.prunes.last_after(day);
+        let is_unpruned = match prune {
             Some(prune) => prune.has_kept(stray) && !pruned.iter().any(is_named),
             // A prune that was cut short, or given by release 0.7 or from another folder, has left only these signs.
             None => pruned_before <= Some(day) && pruned.iter().all(|gone| gone.day < day),
@@ -76,7 +77,7 @@ impl TakingBack<'_> {
             return vec![Filter::default()];
         }
         let spared_it = |gone: &Pruned, hold: &Filter| gone.day != day || !copy.has_pruned_without(gone, hold);
-        let holds = copy.standing_holds().into_iter();
+        let holds = copy.standing_holds().into_iter().chain(prune.into_iter().flat_map(|it| it.holds.clone()));
         holds.filter(|hold| with_eve(hold).takes_day(day) && pruned.iter().all(|gone| spared_it(gone, hold))).collect()
     }
 }

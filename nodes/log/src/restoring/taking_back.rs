@@ -13,6 +13,7 @@ use super::histories::{Found, chosen, witnessed_row};
 use super::lost::Lost;
 use crate::archiving::COPIES;
 use crate::days::Span;
+use crate::keeping::may_be_held;
 use crate::machine::{Archival, Command, Log};
 use crate::store::{Archive, Contents, Key, Object, Segment, Source};
 use crate::{Filter, Prunes, Pruning};
@@ -107,14 +108,19 @@ impl TakingBack<'_> {
         Ok(taken)
     }
 
-    /// Whether a prune of its day would have had the stores swept of it. Behind a later day, it may be misdated instead.
+    /// Whether it was a stray at a prune of its day, so that only what is held of it may be saved again.
+    ///
+    /// Behind a later day, it may be misdated instead. And a hold with dates may need more than the receipts that it names.
     fn is_pruned(&self, copy: &Log, found: &Found, key: Key) -> bool {
         let (Ok(adoption), Some(prune)) = (&found.whole, self.prunes.last_after(found.segment.day)) else {
             return false;
         };
-        let is_taken = |(files, segment)| prune.takes(&files, &segment, self.holds);
-        copy.segments().iter().all(|earlier| earlier.day < prune.before)
-            && Source::of_stray(copy.files(), self.archive, key, &adoption.object).is_ok_and(is_taken)
+        let holds = prune.holds.iter().chain(self.holds);
+        let dated = Vec::from_iter(holds.filter(|hold| hold.from.or(hold.to).is_some()).cloned());
+        let is_unheld = |(files, segment)| !may_be_held(&files, &segment, &dated);
+        !prune.has_kept(&found.segment)
+            && copy.segments().iter().all(|earlier| earlier.day < prune.before)
+            && Source::of_stray(copy.files(), self.archive, key, &adoption.object).is_ok_and(is_unheld)
     }
 
     /// Reads through every segment that goes beyond the copy, and returns the key that opens the latest.

@@ -654,11 +654,12 @@ async fn a_copy_misses_no_dropped_segment_that_was_swept_as_a_stray_and_keeps_th
 
 #[tokio::test]
 async fn strays_of_pruned_days_that_no_sweep_has_reached_stay_away_from_an_older_copy() {
-    for (own, left) in [(&[][..], &[2, 4][..]), (&[(3, 6); 4], &[6, 6, 6, 6, 2, 4])] {
+    for (own, left) in [(&[][..], &[4, 2][..]), (&[(3, 6); 4], &[6, 6, 6, 6, 2, 4])] {
         let (mut copy, mut shard) = (log_of_days(own).await, emptied(log_of_days(&[]).await));
         with_archived_days(&[(4, 1), (1, 2), (4, 4), (9, 9)], move |_, stores, _| {
             hold(&mut shard, "case", 1, Some(story(1)));
             let prunes = stores.prune_in(1, &mut shard, Day(4));
+            hold(&mut shard, "case", 2, None);
             assert_eq!(restore_after(&prunes, &mut copy, &shard, &stores, Vec::new()), [Day(1)]);
             assert_eq!(stores.days_in(&copy), left);
         })
@@ -708,6 +709,20 @@ async fn known_issue_under_a_hold_a_copy_misses_no_dropped_segment_that_was_swep
         let prunes = stores.prune_in(1, &mut shard, Day(4));
         assert!(stores.swept(&shard).is_empty());
         BOTH.iter().for_each(|&store| fs::remove_dir_all(stores.folder(store)).unwrap());
+        restore_after(&prunes, &mut copy, &shard, &stores, Vec::new());
+    });
+    assert_eq!(copy.oldest(), Some(Day(9)), "a known issue");
+}
+
+/// It may have the rest of a session that the hold takes.
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_a_pruned_day_stays_away_although_its_story_is_held_from_a_later_one() {
+    let (mut copy, mut shard) = (log_of_days(&[(1, 1), (9, 9)]).await, emptied(log_of_days(&[]).await));
+    let stores = Stores::given_to(&mut copy);
+    aside(|| {
+        hold(&mut shard, "case", 1, Some(Filter { from: Some(Day(8)), ..story(1) }));
+        let prunes = stores.prune_in(1, &mut shard, Day(4));
         restore_after(&prunes, &mut copy, &shard, &stores, Vec::new());
     });
     assert_eq!(copy.oldest(), Some(Day(9)), "a known issue");
