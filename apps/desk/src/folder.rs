@@ -73,9 +73,9 @@ impl Folder {
 
     /// Fails where `alibi verify --file` would. Otherwise it gives the file's path in the item.
     pub fn verify(&self, name: &str, file: impl Read) -> anyhow::Result<String> {
-        let (name, measured) = (name.as_ref(), measure(file)?);
+        let (name, measured) = (alibi_parcel::as_posted(name.as_ref()), measure(file)?);
         self.certified(|certified, facts| {
-            let found = certified.find(name, measured, &self.path)?.context("It FAILS")?;
+            let found = certified.find(name.as_os_str(), measured, &self.path)?.context("It FAILS")?;
             let path = found.context("It FAILS: it is none of the item's files, or not the one of that name")?;
             ensure!(
                 facts.content_proved,

@@ -29,7 +29,7 @@ mod tests;
 pub use cover::{Contents, Cover, Heading, ItemHeading, ReplyHeading};
 pub use dropped::Dropped;
 pub use folder::{Draft, discard, ids_in, make_folder};
-pub use names::{FILES, MESSAGE, name_as_text};
+pub use names::{FILES, MESSAGE, as_posted, name_as_text};
 pub use open::{Parcel, Unopened};
 pub use own_key::OwnKey;
 pub use pack::{Packable, pack};

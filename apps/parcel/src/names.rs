@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::ffi::OsStr;
+use std::path::{Path, PathBuf};
 
 use crate::{MAX_PATHS_BYTES, MOST_ENTRIES};
 
@@ -26,6 +27,11 @@ fn is_plain(name: &str) -> bool {
 pub fn name_as_text(name: &OsStr) -> String {
     let escaped = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("%{byte:02X}")));
     name.as_encoded_bytes().utf8_chunks().map(|chunk| chunk.valid().to_owned() + &escaped(chunk.invalid())).collect()
+}
+
+/// The same path, with the name that an item gives to its file.
+pub fn as_posted(path: &Path) -> PathBuf {
+    path.file_name().map_or(path.into(), |name| path.with_file_name(take(&name_as_text(name), &mut HashSet::new())))
 }
 
 pub type Take = fn(&str, &mut HashSet<String>) -> String;

@@ -63,3 +63,17 @@ fn a_posted_folder_called_files_is_not_taken_for_the_items_own() {
     fs::write(room.path(&outer), "inner").and_then(|()| fs::write(room.path(&inner), "outer")).unwrap();
     assert_eq!([&*outer, &inner].map(verify), [Some(1); 2]);
 }
+
+#[test]
+fn an_original_whose_name_the_item_had_to_change_passes_even_if_it_is_empty_and_not_once_it_is_overwritten() {
+    let (room, empty, other) = (Newsroom::start(), r"a\b", r"c\d");
+    fs::write(room.path(empty), "").and_then(|()| fs::write(room.path(other), "news")).unwrap();
+    let item = room.seal(&format!("{empty} {other}"));
+    room.tend_outbox();
+    room.until("desk fetch --home edna --out edna-items", |told| told["items"][0]["facts"]["content"] == "proved");
+    let certificate = format!("edna-items/{item}/certificate.json");
+    let verify = |path| room.run(&format!("verify {certificate} --network edna/network.toml --file {path}")).code;
+    assert_eq!([empty, other].map(verify), [Some(0); 2]);
+    fs::copy(room.path(other), room.path(empty)).unwrap();
+    assert_eq!(verify(empty), Some(1));
+}

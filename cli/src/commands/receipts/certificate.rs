@@ -40,7 +40,7 @@ pub fn verify(
         false => writeln!(out, "The certificate is genuine, but FAILS to show that all of the content was Proved.")?,
     }
     for (path, file) in paths.iter().zip(measured) {
-        let found = certified.find(std::path::absolute(path)?.as_os_str(), file, folder)?;
+        let found = certified.find(alibi_parcel::as_posted(&std::path::absolute(path)?).as_os_str(), file, folder)?;
         passes &= matches!(found, Ok(Some(_)));
         match found {
             Ok(Some(listed)) => writeln!(out, "{} is the item's {listed:?}.", path.display())?,

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use alibi_protocol::mail::{Attempt, ItemMark, MOST_ATTEMPTS, SessionId};
 
-use super::{Member, Stores, Survey, Wait};
+use super::stock::{Standing, are_enough};
+use super::{KEPT, Member, Stores, Survey, Wait};
 
 /// Has a folder for each item, with an empty file for each session.
 const ATTEMPTS: &str = "attempts";
@@ -23,12 +24,19 @@ impl Stores {
         self.by_majority(Wait::SPAN, write).map(drop)
     }
 
+    /// It takes the stores that a listing of parcels does. An empty one may only not be mounted.
     pub fn attempts_at(&self, item: ItemMark) -> io::Result<Vec<SessionId>> {
-        let mut listings = self.start(self.all(), Wait::SPAN, move |_, store| noted(store, item));
-        let most = listings.majority()?;
-        listings.hurry(STRAGGLING);
-        let all = most.into_iter().chain(listings.flat_map(|(_, listing)| listing)).flatten();
-        let sessions = BTreeSet::from_iter(all);
+        let mut listings = self.start(self.all(), Wait::SPAN, move |_, it| Ok((standing(it)?, noted(it, item)?)));
+        let (mut sessions, mut read) = (BTreeSet::new(), Vec::new());
+        while let Some((_, listing)) = listings.next() {
+            let Ok((standing, noted)) = listing else { continue };
+            sessions.extend(noted);
+            read.push(standing);
+            if are_enough(&read, self.0.len()) {
+                listings.hurry(STRAGGLING);
+            }
+        }
+        are_enough(&read, self.0.len()).then_some(()).ok_or(io::Error::other("too few stores can be read"))?;
         Ok(sessions.into_iter().take(MOST_ATTEMPTS).collect())
     }
 
@@ -44,6 +52,14 @@ impl Stores {
         }
         outcome
     }
+}
+
+fn standing(store: &Member) -> io::Result<Standing> {
+    Ok(match store.read_mark()? {
+        Some(marked) => marked,
+        None if store.medium.list("")?.iter().any(|name| name == KEPT) => Standing::Filling,
+        None => Standing::Blank,
+    })
 }
 
 fn note(store: &Member, (item, session): Attempt) -> io::Result<()> {

@@ -1,5 +1,6 @@
 use alibi_protocol::mail::{ItemMark, SessionId};
 
+use super::disk::Mode;
 use super::{Disk, Site, open};
 
 #[test]
@@ -41,4 +42,15 @@ fn a_new_store_has_not_caught_up_until_it_has_the_notes() {
     site.disks[0].0.lock().refuses = None;
     site.refill();
     assert_eq!(open(&site.disks[..1]).attempts_at(item).unwrap(), [session]);
+}
+
+#[test]
+fn a_store_that_is_not_mounted_does_not_say_that_there_was_no_attempt() {
+    let (site, item, session) = (Site::new(3), ItemMark([1; 16]), SessionId([2; 16]));
+    site.disks[2].set(Mode::Down);
+    open(&site.disks[..2]).note_attempt((item, session)).unwrap();
+    std::iter::zip(&site.disks, [Mode::Down, Mode::Unmounted, Mode::Up]).for_each(|(disk, mode)| disk.set(mode));
+    assert!(site.inbox.attempts_at(item).is_err());
+    site.disks[0].set(Mode::Up);
+    assert_eq!(site.inbox.attempts_at(item).unwrap(), [session]);
 }
