@@ -64,7 +64,7 @@ function row(item) {
 function absence({ id, story, sender, bureau, day, absence }) {
   const sent = [el("bdi", {}, sender ?? "A former reporter"), " delivered an item of ", el("bdi", {}, story), ` to ${bureau} on ${day}. `];
   return absence === "missing"
-    ? trouble(id, "Missing", "bad", ...sent, "No store has it. It comes again when the sender’s outbox next runs.")
+    ? trouble(id, "Missing", "bad", ...sent, "No store has it. It comes again when the sender’s outbox next runs, unless another editor had fetched it.")
     : trouble(id, "Gone", "", ...sent, "It has left the stores since an editor fetched it.");
 }
 

@@ -185,7 +185,8 @@ async fn fetch(editor: &EditorArgs, out: &Path, json: bool) -> anyhow::Result<()
     report.troubles.iter().for_each(|why| eprintln!("alibi: {why:#}"));
     if report.absent.iter().any(|absent| absent.absence == Absence::Missing) {
         eprintln!(
-            "A missing item comes again when its sender's outbox next runs. `alibi desk dismiss ITEM` gives one up."
+            "A missing item comes again when its sender's outbox next runs, unless another editor had fetched it. \
+             `alibi desk dismiss ITEM` gives one up."
         );
     }
     anyhow::ensure!(report.is_whole(), "you may not have every item");

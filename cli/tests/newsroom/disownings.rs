@@ -250,3 +250,28 @@ fn asking_after_an_item_avoids_what_she_has_forbidden_since_but_not_what_she_set
     tokio::runtime::Runtime::new().unwrap().block_on(Outbox::of(&ana).tend(None, &host)).unwrap();
     assert_eq!(BTreeSet::from_iter(host.0.take()), ["FJ", "NZ"].map(|code| code.parse().unwrap()).into());
 }
+
+#[test]
+fn what_she_set_aside_for_one_item_is_still_avoided_in_asking_after_another() {
+    let room = Newsroom::start();
+    for saved in ["FJ", "WS"] {
+        room.run(&format!("settings --home ana --never {saved}")).ok();
+        room.seal("--message news --never NZ");
+    }
+    room.tend_outbox();
+    room.run("settings --home ana --never FJ").ok();
+    let (ana, host) = (Reporter::open(Home::new(room.path("ana"))).unwrap(), Watchful::default());
+    tokio::runtime::Runtime::new().unwrap().block_on(Outbox::of(&ana).tend(None, &host)).unwrap();
+    assert!(host.0.take().contains(&"FJ".parse().unwrap()));
+}
+
+#[test]
+fn an_item_that_an_editor_has_fetched_meanwhile_counts_as_delivered_and_one_that_was_removed_does_not() {
+    let room = Newsroom::start();
+    let (item, ana) = (hand_over_news(&room), Reporter::open(Home::new(room.path("ana"))).unwrap());
+    let (runtime, outbox) = (tokio::runtime::Runtime::new().unwrap(), Outbox::of(&ana));
+    let deliver = || runtime.block_on(outbox.deliver(item.parse().unwrap(), &Watchful::default())).unwrap();
+    assert!(deliver().is_some_and(|facts| !facts.all_proved && !facts.content_proved));
+    outbox.remove(&item).unwrap();
+    assert!(deliver().is_none());
+}

@@ -114,6 +114,14 @@ pub struct Facts {
 }
 
 impl Facts {
+    pub(super) const NOT_KNOWN: Self = Self {
+        all_proved: false,
+        content: Content::NotKnown,
+        content_proved: false,
+        unproved_round_trips: 0,
+        is_count_whole: false,
+    };
+
     pub(super) fn of(attempts: &Attempts) -> Self {
         let (content, is_count_whole) = (attempts.content(), attempts.is_counted());
         let (all_proved, unproved_round_trips) = (is_count_whole && attempts.unproved == 0, attempts.unproved);
@@ -202,6 +210,12 @@ impl Item {
             }
         }
         Ok(Profile { bureaus: bureau.map_or(profile.bureaus, Bureaus::one), ..profile })
+    }
+
+    /// Whether two items that are stored at one bureau get the same profile, so that one session may ask after both.
+    pub(super) fn is_asked_after_like(&self, other: &Self) -> bool {
+        let limits = |item: &Self| Settings { bureau: None, ..item.terms.clone() };
+        limits(self) == limits(other) && self.saved_then == other.saved_then
     }
 }
 

@@ -161,7 +161,7 @@ impl<'a> Outbox<'a> {
         })
     }
 
-    /// Keeps trying until the item is stored, or is [`Stuck`]. `None` if it has left the outbox through another command.
+    /// Keeps trying until the item is stored, or is [`Stuck`]. `None` if another command has removed it.
     pub async fn deliver(&self, id: ItemId, host: &impl Host) -> anyhow::Result<Option<Facts>> {
         let mut wait = FIRST_WAIT;
         while let Some(mut entry) = self.take(id, true, host).await? {
@@ -185,17 +185,17 @@ impl<'a> Outbox<'a> {
             pause(host, wait).await?;
             wait = LONGEST_WAIT.min(2 * wait);
         }
-        Ok(None)
+        // Another program may have had it stored, and an editor have fetched it, during one pause. Its facts went with it.
+        Ok(Fetched::of(self.reporter).ids()?.contains(&id).then_some(Facts::NOT_KNOWN))
     }
 
     /// Asks after the items that are stored, and then tries once to send each that waits. Returns whether nothing was
     /// delayed, but for items that are [`Stuck`].
     pub async fn tend(&self, but_for: Option<ItemId>, host: &impl Host) -> anyhow::Result<bool> {
         let (mut groups, mut is_well) = (Vec::<(String, Vec<Item>)>::new(), true);
-        let limits = |item: &Item| Settings { bureau: None, ..item.terms.clone() };
         for item in self.list()?.items.into_iter().filter(|item| Some(item.id) != but_for) {
             let State::Stored { bureau, .. } = &item.state else { continue };
-            match groups.iter_mut().find(|(at, items)| at == bureau && limits(&items[0]) == limits(&item)) {
+            match groups.iter_mut().find(|(at, items)| at == bureau && items[0].is_asked_after_like(&item)) {
                 Some((_, items)) => items.push(item),
                 None => groups.push((bureau.clone(), vec![item])),
             }
@@ -289,7 +289,7 @@ impl<'a> Outbox<'a> {
         Ok(is_well && refused.is_empty())
     }
 
-    /// The items must have been stored before this call, under one policy and the same limits.
+    /// The items must have been stored before this call, and be asked after alike.
     async fn ask_after(&self, bureau: &str, items: &[Item], host: &impl Host) -> anyhow::Result<()> {
         let reporter = &self.reporter_now();
         let profile = items[0].profile(reporter, Some(bureau))?;
