@@ -11,16 +11,17 @@
 **Fix.** The filter yields only if it leaves no relay that she knows. Silence cannot be the sign, since only a call to a forbidden relay would tell dead relays from a dead link.
 So that dead relays do not shut her out for good, `--via-landmark` calls them once more. She forgets them if they stay silent between two answers from a landmark.
 That needs UDP, and at first it was the only way: `join` refused a new invitation that named only forbidden relays, and advised a new invitation.
-Now `--start-anywhere` on that very `join` lets it call them once hers are silent. It then tries hers again, and forgets them if they stay silent. A saved consent gets a refusal that names the option.
+Next, `--start-anywhere` on that very `join` let it call them once hers were silent. But if her link was down as it began, they saw her address although hers were up.
+So now `join` draws nothing from silence. It refuses, and names `--forget-relays`, by which she herself gives up the relays that she knows. They are forgotten only if the new ones let her in.
 
 A single, rare call to the forbidden relays was dropped on paper. It would still show her address whenever her link came back just before it.
 
 **Tests.** `her_consent_does_not_count_while_she_knows_a_relay_elsewhere_whatever_is_silent`, and `her_old_volunteers_are_tried_before_any_that_need_her_consent_until_she_has_forgotten_them`.
-The first replaces a test that wanted the filter to yield to silence. The way back has `a_new_invitation_with_only_forbidden_relays_gets_her_back_once_she_agrees_anew`.
+The first replaces a test that wanted the filter to yield to silence. The way back has `a_new_invitation_with_only_forbidden_relays_gets_her_back_once_she_forgets_her_own`, and the dead link has `a_join_that_begins_with_her_link_down_shows_no_forbidden_relay_her_address`.
 
-**Cost.** If all her allowed relays have left, she is refused despite her consent, until she gives `--via-landmark`, which then takes 12 s longer, or joins anew, which may take 24 s. If her own link is down for the first 12 s of a `join --start-anywhere`, forbidden relays may see her address although hers are up.
+**Cost.** If all her allowed relays have left, she is refused despite her consent, until she gives `--via-landmark`, which then takes 12 s longer, or joins anew with `--forget-relays`.
 
-**That stays open.** Until the first packet leaves for a forbidden relay, a dead link and dead relays look the same, and the link may come back for that very packet. `known_issue_a_join_that_begins_with_her_link_down_shows_no_forbidden_relay_her_address` does just that. None of these was built:
+**No guess can replace her word.** Until the first packet leaves for a forbidden relay, a dead link and dead relays look the same, and the link may come back for that very packet. None of these was built:
 
 | Option | Why not |
 |---|---|

@@ -32,7 +32,7 @@ mod turn;
 pub use alibi_prover::DEFAULT_MAX_UNPROVED;
 pub use app::forecast::forecast_problem;
 pub use app::handle::{Client, NoReply, Status, Trip, Unfinished};
-pub use app::join::{join, join_with};
+pub use app::join::{OldRelays, join, join_anew, join_with};
 pub use app::reporter::{Reporter, Settings};
 pub use app::town::Town;
 pub use app::transfer;

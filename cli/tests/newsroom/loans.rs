@@ -61,7 +61,7 @@ fn an_item_goes_once_she_agrees_to_start_anywhere() {
 }
 
 #[test]
-fn a_new_invitation_with_only_forbidden_relays_gets_her_back_once_she_agrees_anew() {
+fn a_new_invitation_with_only_forbidden_relays_gets_her_back_once_she_forgets_her_own() {
     let room = Newsroom::start();
     room.run("settings --home ana --start-anywhere").ok();
     let path = room.path("ana/contacts.toml");
@@ -79,13 +79,13 @@ fn a_new_invitation_with_only_forbidden_relays_gets_her_back_once_she_agrees_ane
     let join = format!("join {} --home ana", Invitation::new(&Identity::generate(), network, forbidden));
 
     room.run(&join).fails(1, "--start-anywhere");
-    room.run(&format!("{join} --start-anywhere")).ok();
+    room.run(&format!("{join} --start-anywhere")).fails(1, "--forget-relays");
+    room.run(&format!("{join} --forget-relays")).ok();
     room.succeed("send note --home ana");
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_join_that_begins_with_her_link_down_shows_no_forbidden_relay_her_address() {
+fn a_join_that_begins_with_her_link_down_shows_no_forbidden_relay_her_address() {
     let (room, link) = (Newsroom::start(), crate::link::Link::start());
     let relay = UdpSocket::bind("127.0.0.1:0").unwrap();
     let mut forbidden: Contacts = files::read_toml(&room.path("ana/contacts.toml")).unwrap();
@@ -101,7 +101,18 @@ fn known_issue_a_join_that_begins_with_her_link_down_shows_no_forbidden_relay_he
         .output()
         .unwrap();
     relay.set_nonblocking(true).unwrap();
-    assert!(relay.recv(&mut [0; 2048]).is_err(), "a known issue");
+    assert!(relay.recv(&mut [0; 2048]).is_err());
+}
+
+#[test]
+fn a_join_shows_her_key_to_no_bureau_that_she_forbids() {
+    let room = Newsroom::start();
+    let mut invitation: Invitation = room.network.invite("bea").parse().unwrap();
+    invitation.contacts.bureaus.iter_mut().for_each(|bureau| bureau.place.centre = SAMOA.parse().unwrap());
+    // Or a volunteer's sign would tell her where the bureau truly is.
+    invitation.contacts.snapshot = u32::MAX.into();
+    room.run(&format!("join {invitation} --home bea --never WS")).fails(1, "the bureau is in WS");
+    room.run(&format!("join {invitation} --home bea --never TO")).ok();
 }
 
 #[test]

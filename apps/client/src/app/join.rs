@@ -31,6 +31,27 @@ pub fn join_with(
     change: impl Fn(&Settings) -> Result<Settings, BadInput>,
     set_up: impl FnOnce(&Reporter) -> anyhow::Result<()>,
 ) -> anyhow::Result<Reporter> {
+    join_anew(home, key, invitation, OldRelays::Keep, change, set_up)
+}
+
+/// What a new invitation does with the volunteers that her home knows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OldRelays {
+    Keep,
+    /// She says that they are gone, which their silence cannot show. They then no longer rule out her consent to
+    /// [start anywhere](crate::Profile::start_anywhere).
+    Forget,
+}
+
+/// As [`join_with`], with her word on the relays that she knows.
+pub fn join_anew(
+    home: Home,
+    key: Option<Identity>,
+    invitation: &Invitation,
+    old_relays: OldRelays,
+    change: impl Fn(&Settings) -> Result<Settings, BadInput>,
+    set_up: impl FnOnce(&Reporter) -> anyhow::Result<()>,
+) -> anyhow::Result<Reporter> {
     if invitation.contacts.an_address().is_none() || invitation.contacts.bureaus.is_empty() {
         return Err(BadInput::new("the invitation names no relay or no bureau; ask for a new one").into());
     }
@@ -44,8 +65,7 @@ pub fn join_with(
     let hiding = change(&saved)?.hidden_from();
     let hidden_from = hiding.as_ref();
     let mut reporter = if home.config_path().exists() {
-        let consents_anew = change(&Settings { start_anywhere: None, ..saved })?.start_anywhere == Some(true);
-        join_again(home, key, invitation, hidden_from, consents_anew)?
+        join_again(home, key, invitation, hidden_from, old_relays)?
     } else {
         make_home(home, invitation, hidden_from)?
     };
@@ -93,7 +113,7 @@ fn join_again(
     key: Option<Identity>,
     invitation: &Invitation,
     hidden_from: Option<&Hiding>,
-    consents_anew: bool,
+    old_relays: OldRelays,
 ) -> anyhow::Result<Reporter> {
     let in_use = |why| files::blame(home.path(), format!("this home is already in use{why}; give another with --home"));
     let is_same_network =
@@ -112,30 +132,26 @@ fn join_again(
         contacts.operators.extend(known.operators);
         contacts = Contacts { landmarks: known.landmarks, bureaus: known.bureaus, ..contacts };
     }
-    let doors = reporter.doors_beside(&contacts, hidden_from)?;
+    let forgets = old_relays == OldRelays::Forget && !is_hers;
+    let doors = reporter.doors_beside(&contacts, hidden_from)?.filter(|_| !forgets);
     if let Some(doors) = &doors {
         contacts = contacts.before(doors);
     }
     // A knock knows nothing of the snapshots that she has used, so it is given no key by which to heed a sign.
-    let knock_by = |contacts| knock(contacts, hidden_from, &[], reporter.identity.clone(), None);
-    match knock_by(&contacts)? {
+    match knock(&contacts, hidden_from, &[], reporter.identity.clone(), None)? {
         Ok(()) if is_hers => return Err(in_use(", and you have joined with this invitation").into()),
-        Ok(()) => reporter.start_from(&contacts, false)?,
+        Ok(()) => reporter.start_from(&contacts, forgets)?,
         Err(Refusal::Dismissed(Dismissal::NotEnrolled)) if is_hers => {
             redeem(&reporter.identity, invitation, &contacts, hidden_from, &[])?
         }
         Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => return Err(in_use(" by a key that is not enrolled").into()),
         Err(silence @ Refusal::NoRelayAnswers) if doors.is_some() && !is_hers => {
-            // Her own link may be what is silent, so a consent that she saved long ago is not enough.
-            if !consents_anew {
-                return Err(anyhow::Error::new(silence).context(
-                    "this invitation names only relays in regions that you forbid. If your connection works, give \
-                     `alibi join` the option --start-anywhere, which lets them see your address",
-                ));
-            }
-            knock_by(&invitation.contacts)??;
-            let have_left = knock_by(&contacts)? == Err(silence);
-            reporter.start_from(if have_left { &invitation.contacts } else { &contacts }, have_left)?
+            // Her own link may be what is silent.
+            return Err(anyhow::Error::new(silence).context(
+                "this invitation names only relays in regions that you forbid, and --start-anywhere lets none see your \
+                 address while you know others. If your connection works, those are gone: give `alibi join` the option \
+                 --forget-relays",
+            ));
         }
         Err(cause) => return Err(cause.into()),
     }

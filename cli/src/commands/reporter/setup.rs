@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use alibi_base::BadInput;
-use alibi_client::{Bureaus, Client, DEFAULT_MAX_UNPROVED, Outlook, Refusal, Reporter, Settings, Town};
+use alibi_client::{Bureaus, Client, DEFAULT_MAX_UNPROVED, OldRelays, Outlook, Refusal, Reporter, Settings, Town};
 use alibi_places::{Location, describe, describe_area, locate};
 use alibi_protocol::Invitation;
 
@@ -22,6 +22,9 @@ pub struct Join {
     /// Your town, as a hint for choosing relays: a city, or LAT,LON
     #[arg(long, value_name = "PLACE", allow_hyphen_values = true)]
     at: Option<String>,
+    /// Forget the relays that this home knows, and start from the new invitation's alone
+    #[arg(long)]
+    forget_relays: bool,
     #[command(flatten)]
     defaults: Defaults,
     #[command(flatten)]
@@ -97,7 +100,8 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
         None => Ok(settings.clone().over(saved)),
     };
     let set_up = |reporter: &Reporter| place.clone().map_or(Ok(()), |place| set_position(reporter, place));
-    let mut joined = alibi_client::join_with(home.clone(), key.clone(), &invitation, change, set_up);
+    let old_relays = if asked.forget_relays { OldRelays::Forget } else { OldRelays::Keep };
+    let mut joined = alibi_client::join_anew(home.clone(), key.clone(), &invitation, old_relays, change, set_up);
     if asked.way_in.turns_to_landmark(&joined, false) {
         let saved =
             if was_in_use { Reporter::open_with(home.clone(), key.clone())?.settings } else { Settings::default() };
@@ -106,7 +110,7 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
             change(&saved)?.hidden_from().as_ref(),
             &invitation.network.snapshot_keys,
         )?;
-        joined = alibi_client::join_with(home, key, &invitation, change, set_up);
+        joined = alibi_client::join_anew(home, key, &invitation, old_relays, change, set_up);
     }
     let reporter = joined?;
     writeln!(stdout(), "Joined {} as {}.", reporter.network.name, reporter.identity.public())?;
