@@ -21,3 +21,10 @@ It gives her entry one of the three strikes that it takes to be replaced, and ma
 
 In the set-up of the first lead, the two replicas that ran held an election every few seconds, and five of eight new commands were refused a lease, in each of two runs.
 They were over 300 ms of round trip apart, and [the manual](../docs/replication.md) allows 200.
+
+## A forecast calls a bureau with no inbox provable
+
+It does, on the real programs. With such a bureau in Paris, and the only inbox in forbidden Nairobi, `forecast` exited 0. A `send` to Paris's `echo` was then Proved, so its word was true.
+A `send` to the inbox was refused, a posted item waited and said why, and `doctor` exited 1 and listed Paris's services. Nothing was lost.
+
+A forecast is the planners', and only an endpoint's welcome names its services. Calling each bureau would show them all her key, and a network may have no inbox at all. The manual now sends her to `doctor`.

@@ -7,11 +7,14 @@ Under five policies that each forbade one far country, she sent as before.
 
 **Cause.** Whether a disc is too wide depends on each reporter's place and policy, which `status` does not know.
 
-**Open.**
+**Open, and no rule of `status` alone can mend it.** A reboot in place always gives a proved disc, and that is always wider than the surveyed one.
+So for every such disc, some area that a reporter may forbid touches it and misses the surveyed disc. A `status` that passes only if every policy is served must fail after every reboot, which must need no operator.
+Only reporters' policies tell the two apart. She is refused with the cause, and told to ask for a survey. No proof is false.
 
 | Way | Outcome |
 |---|---|
 | Fail for a wide disc | Built, and taken out. A rolling reboot waits for exit 0 between sites, and must need no operator while reporters can send. |
+| Fail only if every instance of a bureau has a wide disc | Not built. It misses the landmark that showed the bug. And a site with one anchor is timed from another city, so each reboot of it would need the operator. |
 | Fail once a planner has refused someone whom the surveyed disc would serve | Not built. Any one reporter could claim such a town and policy, and [reporters' word must not fail `status`](two-reporters-fail-status.md). It would also tell of one reporter's place, which planners keep to themselves. |
 | Ask the planners as `admin advise` does | Not built. That counts only groups of five reporters, and takes seconds of each planner's time for each `status`. |
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use alibi_protocol::advice::{Cause, Chance, Forecast};
 
+use crate::routing::dial::why_forbidden;
 use crate::{Client, Profile, Refusal, Reporter, Status};
 
 const CLOSE_PATIENCE: Duration = Duration::from_secs(1);
@@ -11,15 +12,18 @@ const CLOSE_PATIENCE: Duration = Duration::from_secs(1);
 impl Client {
     /// The profile's purpose must be a forecast.
     pub async fn forecast(reporter: &Reporter, profile: Profile) -> anyhow::Result<Forecast> {
-        let names = crate::bureau_names(&profile.contacts.bureaus);
+        let (contacts, policy) = (profile.contacts.clone(), profile.policy.clone());
         let client = Self::start(reporter, profile)?;
         let status = client.status().wait_for(|status| *status != Status::Starting).await?.clone();
         client.close(CLOSE_PATIENCE).await.ok();
         match status {
             Status::Forecast(forecast) => Ok(forecast),
-            // She knows that without asking, if she forbids every relay that she knows too. Only a planner knows what would help.
+            // She asks no bureau that she forbids. Only a planner knows what would help.
             Status::Blocked(Refusal::Plan(ref refusal)) if matches!(refusal.cause, Cause::EndpointInside(_)) => {
-                let bureaus = names.into_iter().map(|bureau| Chance { bureau, spare_us: Err(refusal.cause.clone()) });
+                let bureaus = crate::bureau_names(&contacts.bureaus).into_iter().map(|bureau| {
+                    let cause = why_forbidden(contacts.bureaus.iter().filter(|it| it.name == bureau), &policy);
+                    Chance { bureau, spare_us: Err(cause.unwrap_or_else(|| refusal.cause.clone())) }
+                });
                 Ok(Forecast { bureaus: bureaus.collect(), in_the_way: Vec::new() })
             }
             Status::Blocked(cause) => Err(cause.into()),

@@ -105,7 +105,7 @@ impl Core {
     }
 
     fn dial(&mut self, bureaus: &[PublicKey], turn: &mut Turn) {
-        if self.way.doubts_udp(turn) {
+        if self.way.doubts_udp(turn) || turn.shared.has_tcp && self.dialer.asks_in_vain(turn.now) {
             self.dial_by(Link::Tcp, bureaus, turn);
         }
         self.dial_by(Link::Udp, bureaus, turn);

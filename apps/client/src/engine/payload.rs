@@ -67,7 +67,9 @@ impl Core {
     fn bar(&self, turn: &mut Turn) -> Option<Refusal> {
         let active = self.circuits.in_role(Role::Active).map(|id| self.circuits[id].endpoint);
         let inbox = active.and_then(|endpoint| self.questions.fault_at(endpoint));
-        self.session_bar(turn).or(inbox).or_else(|| {
+        let is_calling = self.circuits.iter().any(|circuit| circuit.role != Role::Gone);
+        let forbidden = self.dialer.has_nowhere_to_go(turn).filter(|_| !is_calling);
+        self.session_bar(turn).or(inbox).or(forbidden).or_else(|| {
             match self.progress.refusal.clone()? {
                 // Circuits that break say less than why none at all will open.
                 Refusal::Plan(plan) if plan.cause == Cause::ProbesFail && self.control().is_none() => {

@@ -43,6 +43,8 @@ const BETWEEN_SEARCHES: Duration = Duration::from_secs(30);
 const ELSEWHERE_EVERY: usize = 4;
 /// The volunteers whom a search asks beside her entry. Each sees her address, and most often the directory is only down.
 const SEARCHED: usize = 3;
+/// A wider disc is a rebooted bureau's, and says little of where that is.
+const WIDEST_SURVEY_M: u32 = 100_000;
 
 /// Where a bootstrap circuit should lead.
 pub struct Call<'a> {
@@ -60,6 +62,16 @@ pub struct Call<'a> {
 /// Whether it is in one of the policy's regions. Even with no payload, it would see her key, her plans and her receipts.
 pub fn is_forbidden(bureau: &Bureau, policy: &Policy) -> bool {
     Borders::current().regions(policy).is_ok_and(|regions| regions.touches(bureau.place))
+}
+
+/// Why she may go to none of these, if there are any and she forbids them all.
+pub fn why_forbidden<'a>(bureaus: impl Iterator<Item = &'a Bureau>, policy: &Policy) -> Option<advice::Cause> {
+    let bureaus: Vec<_> = bureaus.map(|it| is_forbidden(it, policy).then_some(it)).collect::<Option<_>>()?;
+    if bureaus.iter().any(|bureau| bureau.place.radius_m > WIDEST_SURVEY_M) {
+        return Some(advice::Cause::UnsurveyedEndpoint);
+    }
+    let countries = BTreeSet::from_iter(bureaus.iter().flat_map(|bureau| policy.countries_touched(bureau.place)));
+    (!bureaus.is_empty()).then(|| advice::Cause::EndpointInside(countries.into_iter().collect()))
 }
 
 /// The furthest that a circuit got before it failed, since one was last open. Silence is blamed on nothing beyond that.
@@ -108,6 +120,8 @@ pub struct Dialer {
     spares: Option<Box<Contacts>>,
     /// What to say if it takes all.
     shut_in: Option<Box<Refusal>>,
+    /// What to say if she forbids every bureau that she knows. Only a volunteer's sign can then name one to dial.
+    nowhere_to_go: Option<Box<advice::Cause>>,
     /// The name of every bureau that she has heard of. Contacts leave out one that is down.
     pub names: BTreeSet<String>,
     /// The wait before a second circuit races the first.
@@ -153,6 +167,7 @@ impl Dialer {
             doors: Vec::new(),
             spares: None,
             shut_in: None,
+            nowhere_to_go: None,
             stagger,
             lanes: Default::default(),
             calling_since: None,
@@ -172,7 +187,7 @@ impl Dialer {
     }
 
     pub fn hide_from(&mut self, hiding: Option<Hiding>) {
-        self.hidden_from = hiding;
+        (self.hidden_from, self.nowhere_to_go) = (hiding, None);
         self.outdate_calls();
         self.find_doors();
     }
@@ -210,16 +225,12 @@ impl Dialer {
 
     /// No other relay would help if she forbids every bureau too.
     fn why_shut_in(&self, policy: &Policy) -> Refusal {
-        let countries = Vec::from_iter(self.bureaus().map(|bureau| policy.countries_touched(bureau.place)));
-        if countries.is_empty() || countries.iter().any(Vec::is_empty) {
-            return Refusal::OnlyForbiddenRelays;
-        }
-        advice::Cause::EndpointInside(BTreeSet::from_iter(countries.concat()).into_iter().collect()).into()
+        why_forbidden(self.bureaus(), policy).map_or(Refusal::OnlyForbiddenRelays, Into::into)
     }
 
     pub fn cache(&mut self, contacts: Contacts) {
         self.names.extend(contacts.bureaus.iter().map(|bureau| bureau.name.clone()));
-        self.cached = Some(contacts);
+        (self.cached, self.nowhere_to_go) = (Some(contacts), None);
         self.find_doors();
         (self.stale, self.is_current) = (false, true);
     }
@@ -315,7 +326,7 @@ impl Dialer {
         let hopeful = racing.filter(|relays| !relays.iter().any(|relay| lane.roll_call.is_absent(relay)));
         let is_clear = lane.roll_call.is_clear() || turn.reached(lane.last_dialled + SLOW_WAIT);
         let is_due = hopeful.count() < RACERS && is_clear && turn.reached(lane.next_at);
-        let asks = is_clear && self.reach == Reach::AllRelays;
+        let asks = is_clear && (self.reach == Reach::AllRelays || self.nowhere_to_go.is_some());
         let found = asks.then(|| find_bureau(&mut lane.roll_call, cached, &self.invited, call, turn)).flatten();
         if !is_due && found.is_none() {
             return None;
@@ -327,6 +338,10 @@ impl Dialer {
         (lane.next_at, lane.last_dialled) = (turn.back_off(stagger, lane.attempts as u32, LONGEST_WAIT), turn.now);
         lane.attempts += 1;
         self.calling_since.get_or_insert(turn.now);
+        let hers = self.bureaus().filter(|bureau| call.bureaus.contains(&bureau.peer.key));
+        self.nowhere_to_go = why_forbidden(self.bureaus(), call.policy)
+            .map(|of_all| why_forbidden(hers, call.policy).unwrap_or(of_all).into());
+        self.stale |= found.is_some();
         let lane = &self.lanes[link as usize];
         let bureau = found.as_ref().or_else(|| self.destination(call, lane.attempts))?;
         let (relays, endpoint) = (self.draw(call, lane, bureau, &mut turn.shared.random)?, bureau.peer);
@@ -355,10 +370,7 @@ impl Dialer {
         let find = |key: &PublicKey| self.bureaus().find(|bureau| bureau.peer.key == *key);
         let mut wanted = Vec::from_iter(call.bureaus.iter().filter_map(find));
         let mut others = Vec::from_iter(self.bureaus().filter(|bureau| !call.bureaus.contains(&bureau.peer.key)));
-        // If she forbids all that she knows, only one of them can tell her of a newer one.
-        if self.bureaus().any(|bureau| !is_forbidden(bureau, call.policy)) {
-            [&mut wanted, &mut others].into_iter().for_each(|list| list.retain(|it| !is_forbidden(it, call.policy)));
-        }
+        [&mut wanted, &mut others].into_iter().for_each(|list| list.retain(|it| !is_forbidden(it, call.policy)));
         let (mut bureaus, turn) = match attempts / ELSEWHERE_EVERY {
             _ if wanted.is_empty() => (others, attempts - 1),
             _ if others.is_empty() => (wanted, attempts - 1),
@@ -410,7 +422,19 @@ impl Dialer {
             lane.penalties.retain(|(_, penalty_m)| *penalty_m >= SHUNNED_M);
             lane.attempts = 0;
         }
-        (self.calling_since, self.trouble, self.reach) = (None, None, Reach::Unknown);
+        (self.calling_since, self.trouble, self.reach, self.nowhere_to_go) = (None, None, Reach::Unknown, None);
+    }
+
+    /// Whether she only asks for a sign, and no volunteer has answered by UDP. No circuit can then show that UDP is blocked.
+    pub fn asks_in_vain(&self, now: Stamp) -> bool {
+        let calls = &self.lanes[Link::Udp as usize].roll_call;
+        self.nowhere_to_go.is_some() && calls.has_tried(now) && !calls.is_answered()
+    }
+
+    /// The cause, if she forbids every bureau that she knows, and volunteers have had their time to name another.
+    pub fn has_nowhere_to_go(&self, turn: &mut Turn) -> Option<Refusal> {
+        let cause = self.nowhere_to_go.as_deref()?;
+        self.lanes.iter().any(|lane| lane.roll_call.has_had_directions(turn)).then(|| cause.clone().into())
     }
 
     /// Whether any volunteer answered at once, since a circuit was last open.
@@ -486,7 +510,9 @@ impl Dialer {
             Reach::ShortPackets => Refusal::OnlyShortPackets,
             Reach::Unknown | Reach::SomeRelays => Refusal::NoCircuit,
         };
-        self.out_of_reach(ipv6_only).or(self.trouble.clone()).or(calls.has_tried(now).then_some(silence))
+        // Without a volunteer she cannot learn of another bureau, so that comes first.
+        let forbidden = self.nowhere_to_go.as_deref().filter(|_| calls.is_answered()).cloned().map(Refusal::from);
+        self.out_of_reach(ipv6_only).or(self.trouble.clone()).or(forbidden).or(calls.has_tried(now).then_some(silence))
     }
 }
 
@@ -499,8 +525,10 @@ fn find_bureau(
     turn: &mut Turn,
 ) -> Option<Bureau> {
     let known = cached.iter().chain([invited]).flat_map(|contacts| &contacts.bureaus);
+    // One that she knows with a disc that she forbids may have been surveyed since.
     let is_known = |named: &Bureau| {
-        known.clone().find(|it| it.peer.key == named.peer.key).is_some_and(|latest| latest.peer == named.peer)
+        let latest = known.clone().find(|it| it.peer.key == named.peer.key);
+        latest.is_some_and(|latest| latest.peer == named.peer && !is_forbidden(latest, call.policy))
     };
     let is_of_no_use =
         |snapshot, named: &Bureau| snapshot < invited.snapshot || is_known(named) || is_forbidden(named, call.policy);
@@ -563,19 +591,16 @@ mod tests {
     }
 
     #[test]
-    fn a_bureau_in_a_forbidden_country_is_dialled_only_if_she_knows_no_other() {
+    fn a_bureau_in_a_forbidden_country_is_passed_over() {
         let both @ [paris, nairobi] = &paris_and_nairobi();
         let keys = [paris.peer.key, nairobi.peer.key];
-        for (known, bureaus, only) in [(&both[..], &keys[..1], paris), (both, &keys, paris), (&both[1..], &[], nairobi)]
-        {
-            dialled_avoiding_kenya(known, bureaus).iter().for_each(|it| assert_eq!(it.as_ref(), Some(only)));
+        for bureaus in [&keys[..1], &keys] {
+            dialled_avoiding_kenya(both, bureaus).iter().for_each(|it| assert_eq!(it.as_ref(), Some(paris)));
         }
     }
 
-    /// Nobody else can give her contacts that name a newer one.
     #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_no_bureau_is_dialled_if_she_forbids_all_that_she_knows() {
-        assert!(dialled_avoiding_kenya(&paris_and_nairobi()[1..], &[]).iter().all(Option::is_none), "a known issue");
+    fn no_bureau_is_dialled_if_she_forbids_all_that_she_knows() {
+        assert!(dialled_avoiding_kenya(&paris_and_nairobi()[1..], &[]).iter().all(Option::is_none));
     }
 }

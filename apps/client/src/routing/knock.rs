@@ -1,4 +1,4 @@
-//! A single call on any bureau: to redeem an invitation, or to see whether a key is let in.
+//! A single call on any bureau outside her forbidden regions: to redeem an invitation, or to see whether a key is let in.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +23,7 @@ pub struct Knock {
     identity: Identity,
     redemption: Option<Redemption>,
     dialer: Dialer,
+    policy: Policy,
     ipv6_only: bool,
     circuits: Vec<Circuit>,
     ask_at: Stamp,
@@ -41,10 +42,12 @@ impl Knock {
         ipv6_only: bool,
         until: Stamp,
     ) -> Self {
+        let policy = hidden_from.as_ref().map(|hiding| hiding.policy.clone()).unwrap_or_default();
         let (dialer, circuits) = (Dialer::new(contacts, None, hidden_from, STAGGER), Vec::new());
         Self {
             identity,
             redemption,
+            policy,
             ipv6_only,
             circuits,
             ask_at: Stamp::default(),
@@ -84,9 +87,12 @@ impl Knock {
                 }
             }
         }
+        let is_calling = !self.circuits.is_empty();
         let open = self.circuits.iter_mut().find(|circuit| circuit.is_open());
         if self.dialer.is_turned_away() {
             self.outcome.get_or_insert(Err(not_enrolled));
+        } else if let Some(cause) = self.dialer.has_nowhere_to_go(turn).filter(|_| !is_calling) {
+            self.outcome.get_or_insert(Err(cause));
         } else if turn.reached(self.until) {
             self.outcome.get_or_insert(Err(if open.is_some() {
                 Refusal::NoLease
@@ -101,7 +107,7 @@ impl Knock {
         } else {
             let call = Call {
                 from: None,
-                policy: &Policy::default(),
+                policy: &self.policy,
                 bureaus: &[],
                 ipv6_only: self.ipv6_only,
                 suspects: None,

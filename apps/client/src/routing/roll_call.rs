@@ -147,6 +147,11 @@ impl RollCall {
         self.first_at.is_some_and(|at| at + FAIR_TRY <= now)
     }
 
+    /// Whether those that answered have had time for a few rounds of [directions].
+    pub fn has_had_directions(&self, turn: &mut Turn) -> bool {
+        self.first_answer_at.is_some_and(|at| turn.reached(at + FAIR_TRY))
+    }
+
     /// Whether all has been silent for so long that earlier answers say nothing of her link now.
     pub fn has_fallen_silent(&self) -> bool {
         self.unanswered > SILENT_CALLS

@@ -2,8 +2,11 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+use alibi_proof::Disc;
+use alibi_protocol::advice::Cause;
 use alibi_protocol::signpost;
 
 use super::sim::{ENDPOINT, LANDMARK, RELAYS, SIBLING, Sim};
@@ -49,6 +52,36 @@ fn she_finds_it_through_volunteers_by_either_link_whether_or_not_she_has_ever_se
         sim.try_one();
         assert!(sim.try_one().is_proved(), "seed {seed}");
         assert!(sim.shown_to.iter().all(|&node| node < RELAYS && node != LANDMARK), "seed {seed}");
+    }
+}
+
+/// Her contacts put her only instance in China: it is there, or it had rebooted.
+#[test]
+fn she_dials_no_bureau_that_she_forbids_and_a_sign_names_one_that_she_does_not() {
+    for seed in 0..8 {
+        let (radius_m, cause) = match seed % 2 {
+            0 => (1_000, Cause::EndpointInside(vec!["CN".parse().unwrap()])),
+            _ => (9_000_000, Cause::UnsurveyedEndpoint),
+        };
+        let mut sim = Sim::new(seed, |profile| {
+            Arc::make_mut(&mut profile.contacts).bureaus[0].place = Disc::new("39.9,116.4".parse().unwrap(), radius_m);
+        });
+        let by_tcp = seed % 4 > 1;
+        if by_tcp {
+            (sim.shared.has_tcp, sim.mtu) = (true, 0);
+        }
+        assert_eq!(sim.try_one().refused, Some(cause.into()), "seed {seed}");
+        sim.detour =
+            Box::new(|_, to, _| (to != ENDPOINT).then_some(Duration::ZERO).or_else(|| panic!("she dialled it")));
+        sim.restart();
+        sim.load(30, 1.0);
+
+        sim.detour = Box::new(|_, _, _| Some(Duration::ZERO));
+        let sign = if seed % 2 == 0 { rebuild(&mut sim) } else { sign(&sim, sim.bureau.snapshot) };
+        sim.signs = (0..RELAYS).map(|relay| (relay, sign.clone())).collect();
+        sim.restart();
+        let trip = sim.try_one();
+        assert!(trip.is_proved(), "seed {seed}: {:?}", trip.refused);
     }
 }
 
