@@ -13,7 +13,7 @@ One that is told to listen on a public address, and whose machine translates eve
 
 **Passed over.** Looking for a TUN device misses the host's from inside a container. No trains in any relay would cost CPU where no NAT is.
 
-**Tests.** `a_callers_socket_hands_over_each_packet_alone_even_on_a_new_port`, `a_port_that_is_only_for_calling_sends_no_trains`, `no_relay_that_may_be_behind_nat_sends_trains_however_fast_it_is`. No fast relay was run behind a real TUN device.
+**Tests.** `a_callers_socket_hands_over_each_packet_alone_even_on_a_new_port`, `a_port_that_is_only_for_calling_sends_no_trains`, `no_relay_that_may_be_behind_nat_sends_trains_however_fast_it_is`. Each was seen to fail with its rule taken out. No fast relay was run behind a real TUN device.
 
 **Cost.** One system call for each packet, in an endpoint's calls to the log and in a fast relay with the default `--listen` too. That was not measured.
 
