@@ -11,6 +11,7 @@ use alibi_base::{BadInput, Home, Identity, Peer, files};
 use alibi_records::Network;
 use alibi_records::receipts::Day;
 use alibi_records::witness::{Answer, Reading, WitnessSet};
+use alibi_replica::{Phase, Status};
 use alibi_witness::{Superseded, Witnesses};
 use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
@@ -211,6 +212,11 @@ impl Session {
         Ok(reading)
     }
 
+    /// The same for a command that is under way, which outwaits a stall.
+    pub(crate) async fn await_registers(&self) -> anyhow::Result<Reading> {
+        self.witnesses()?.read_all(CHANGE_PATIENCE).await.context(NO_QUORUM)
+    }
+
     /// Gives the network of an earlier release its first witnesses. No node need run. `None` if it has had those.
     pub async fn add_first_witnesses(&self, addresses: &[SocketAddr]) -> anyhow::Result<Option<Named>> {
         let mut folder = self.folder.lock()?;
@@ -327,14 +333,16 @@ impl Session {
         }
         let (witnesses, groups) = (self.witnesses()?, folder.groups()?);
         let replicas = Vec::from_iter(groups.into_iter().flat_map(|group| group.members));
-        let (reading, now, keys) = tokio::join!(
-            witnesses.read_all(READ_TIME),
-            self.latest_clock(&replicas),
-            self.check_keys_by(None, &replicas)
-        );
         let advice = "a quorum of the witnesses answers, so keep what they know: use `alibi admin replace-witness`";
-        ensure!(reading.is_err(), BadInput::new(advice));
-        let (old, now) = (witnesses.set(), keys.and(now)?.as_secs());
+        ensure!(witnesses.read_all(CHANGE_PATIENCE).await.is_err(), BadInput::new(advice));
+        let (statuses, keys) = tokio::join!(self.statuses(&replicas), self.check_keys_by(None, &replicas));
+        keys?;
+        // One that has only just started says so until it has tried.
+        let has_them = |it: &Status| it.reaches_witnesses && matches!(it.phase, Phase::Leading | Phase::Following);
+        let advice = "a quorum of the witnesses answers the replicas, so keep what they know: mend this machine's way to \
+                      them, or if they have changed, copy a replica's network.toml into this folder";
+        ensure!(!statuses.iter().any(has_them), BadInput::new(advice));
+        let (old, now) = (witnesses.set(), latest_clock(&statuses)?.as_secs());
         let same = || old.members.iter().map(|peer| peer.address).collect();
         let addresses = if addresses.is_empty() { same() } else { addresses.to_vec() };
         let found = |operator: &Identity, members| WitnessSet::found(operator, members, old.next_founding(now));
@@ -342,26 +350,26 @@ impl Session {
     }
 
     /// Of those that answer.
-    async fn statuses(&self, replicas: &[Peer]) -> Vec<alibi_replica::Status> {
+    async fn statuses(&self, replicas: &[Peer]) -> Vec<Status> {
         let answers = join_all(replicas.iter().map(|peer| alibi_replica::status(&self.node, *peer, ASK_TIME))).await;
         answers.into_iter().flatten().collect()
     }
+}
 
-    /// The later of this machine's clock and the replicas' middle one. An early date would let unsound days pass,
-    /// and a late one fails sound ones.
-    async fn latest_clock(&self, replicas: &[Peer]) -> anyhow::Result<Duration> {
-        let mut clocks = Vec::from_iter(self.statuses(replicas).await.into_iter().map(|status| status.clock));
-        clocks.sort();
-        let (own, day) = (alibi_net::clock::wall(), |clock| Day::of(SystemTime::UNIX_EPOCH + clock));
-        let theirs = clocks.get(clocks.len() / 2).copied().unwrap_or(own);
-        ensure!(
-            own.abs_diff(theirs) < MOST_SKEW,
-            BadInput(format!(
-                "this machine's date is {}, and the replicas' is {}: set the wrong one",
-                day(own),
-                day(theirs)
-            ))
-        );
-        Ok(own.max(theirs))
-    }
+/// The later of this machine's clock and the replicas' middle one. An early date would let unsound days pass,
+/// and a late one fails sound ones.
+fn latest_clock(statuses: &[Status]) -> anyhow::Result<Duration> {
+    let mut clocks = Vec::from_iter(statuses.iter().map(|status| status.clock));
+    clocks.sort();
+    let (own, day) = (alibi_net::clock::wall(), |clock| Day::of(SystemTime::UNIX_EPOCH + clock));
+    let theirs = clocks.get(clocks.len() / 2).copied().unwrap_or(own);
+    ensure!(
+        own.abs_diff(theirs) < MOST_SKEW,
+        BadInput(format!(
+            "this machine's date is {}, and the replicas' is {}: set the wrong one",
+            day(own),
+            day(theirs)
+        ))
+    );
+    Ok(own.max(theirs))
 }

@@ -4,12 +4,17 @@ use std::fs::{self, File};
 use std::thread::sleep;
 use std::time::Duration;
 
+use rustix::process::Signal;
+
 use crate::common::{ANCHORS, DIRECTORY_PORTS, LOG_PORTS, Network, eventually};
 use crate::switch;
 
 /// The switch's name for the operator's commands.
-const COMMANDS: u16 = 1;
+pub const COMMANDS: u16 = 1;
 const LANDMARK: u16 = 7300;
+const ENDPOINT: &str = "endpoint-7400";
+/// By that number, the switch tells its commands from the others.
+const OTHER_FOLDER: &str = "folder-2";
 
 #[test]
 fn a_restore_takes_no_shard_on_silence_and_counts_on_from_what_the_witnesses_have_seen() {
@@ -50,6 +55,59 @@ fn a_restore_takes_no_shard_on_silence_and_counts_on_from_what_the_witnesses_hav
     network.start_listed(&told);
     network.survey(&ANCHORS);
     network.await_status("receipts: 1 Proved");
+}
+
+const RESTORE_SHARD: [&str; 5] = ["admin", "restore", "backup", "--group", "log-0"];
+
+/// A shard that works, and has a receipt which the backup lacks. Only the operator's first folder cannot reach it.
+fn out_of_her_reach() -> (Network, switch::Switch) {
+    let (network, switch) = switch::start();
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.prove("ana", "harbour", "after the backup");
+    network.copy_folder_to(OTHER_FOLDER);
+    switch.cut(&[COMMANDS], &LOG_PORTS);
+    (network, switch)
+}
+
+/// Pauses a restore of the shard that has looked for it in vain, until `show_life` is done.
+fn is_left_alone_after(network: &mut Network, show_life: impl FnOnce(&mut Network)) {
+    network.spawn("restore", &RESTORE_SHARD);
+    let await_any = |network: &Network, words: [&str; 2]| {
+        let has_one = |said: &String| words.iter().any(|it| said.contains(it));
+        let said = eventually(words[0], || Some(network.log_of("restore")).filter(has_one).ok_or(()));
+        assert!(!said.contains(words[1]), "{said}");
+    };
+    await_any(network, ["Making sure that log-0 has stopped", "loses what it saved"]);
+    network.signal("restore", Signal::STOP);
+    show_life(network);
+    network.signal("restore", Signal::CONT);
+    await_any(network, ["log-0 is left alone: this machine cannot reach all of it, but", "loses what it saved"]);
+}
+
+#[test]
+fn a_restore_takes_no_shard_for_one_try_that_a_bureau_did_not_finish() {
+    let (mut network, _switch) = out_of_her_reach();
+    network.kill(ENDPOINT);
+    is_left_alone_after(&mut network, |network| {
+        network.start_node(ENDPOINT);
+        network.prove("ana", "harbour", "still saved");
+    });
+}
+
+#[test]
+fn a_restore_takes_no_shard_that_only_the_witnesses_see_go_on() {
+    let (mut network, _switch) = out_of_her_reach();
+    network.kill(ENDPOINT);
+    is_left_alone_after(&mut network, |network| {
+        network.run(&["retention", "hold", "case", "--story", "harbour", "--home", OTHER_FOLDER]).ok();
+    });
+}
+
+#[test]
+fn a_restore_takes_no_shard_while_this_machine_is_cut_off_from_the_directory_too() {
+    let (network, switch) = out_of_her_reach();
+    switch.cut(&[COMMANDS], &DIRECTORY_PORTS);
+    network.run(&RESTORE_SHARD).fails(2, "log-0 is left alone: this machine cannot reach all of it");
 }
 
 #[test]

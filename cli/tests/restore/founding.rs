@@ -77,6 +77,46 @@ fn a_witness_that_was_given_up_for_lost_serves_nobody_once_it_is_back() {
 }
 
 #[test]
+fn no_set_is_founded_in_place_of_one_that_only_this_machine_cannot_reach() {
+    let (network, switch) = crate::switch::start();
+    switch.cut(&[crate::doubting::COMMANDS], &[7910]);
+    network.run(&["admin", "found-witnesses"]).fails(2, "answers the replicas");
+}
+
+#[test]
+fn no_set_is_founded_in_place_of_one_that_has_stalled() {
+    let mut network = Network::start();
+    network.signal(WITNESS, Signal::STOP);
+    network.spawn("order", &["admin", "found-witnesses"]);
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    network.signal(WITNESS, Signal::CONT);
+    network.await_log("order", "so keep what they know");
+}
+
+#[test]
+fn a_set_that_the_replicas_cannot_reach_is_reported_and_can_be_founded_again() {
+    let (mut network, switch) = crate::switch::start();
+    network.prove("ana", "harbour", "before");
+    network.kill(WITNESS);
+    switch.cut(&[DIRECTORY_PORTS, LOG_PORTS].concat(), &[7920]);
+    let told = network.run(&["admin", "found-witnesses", &network.address(7920)]).ok();
+    network.start_listed(&told);
+    let hand_out = |network: &Network| {
+        for name in network.names().iter().filter(|name| name.starts_with("log") || name.starts_with("directory")) {
+            fs::copy(network.path("alibi-network/network.toml"), network.home_of(name).join("network.toml")).unwrap();
+        }
+    };
+    hand_out(&network);
+    network.await_cause("cut_off_from_witnesses");
+
+    network.kill("witness-7920");
+    let told = network.run(&["admin", "found-witnesses", &network.address(7921)]).ok();
+    network.start_listed(&told);
+    hand_out(&network);
+    network.await_status("receipts: 1 Proved");
+}
+
+#[test]
 fn no_set_is_founded_on_a_date_far_from_the_replicas() {
     let (mut network, switch) = crate::switch::start();
     network.kill(WITNESS);

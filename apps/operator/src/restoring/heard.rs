@@ -1,68 +1,108 @@
 //! What the running nodes say before a restore. Silence says nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use alibi_base::Peer;
+use alibi_base::{Peer, PublicKey};
 use alibi_records::roster::Role;
-use alibi_records::witness::{GroupName, Held};
+use alibi_records::witness::{EntryId, GroupName, Held, Reading};
 use alibi_replica::{Admin, Examined, Phase, Status};
 use futures_util::future::join_all;
+use tokio::time::sleep;
 
 use crate::Session;
 use crate::replicas::Group;
 
+/// How often a group that is partly silent is looked for again. They are counted, so no stall of this machine uses them up.
+const LOOKS: u32 = 5;
 /// A directory that gives leases commits something more often than this.
-const WATCH_TIME: Duration = Duration::from_secs(3);
-const WITNESS_TIME: Duration = Duration::from_secs(1);
+const LOOK_TIME: Duration = Duration::from_secs(3);
 
+#[derive(Default)]
 pub(super) struct Heard {
-    /// Each group's replicas, by its shard. `None` for one that is silent.
-    replicas: BTreeMap<Option<u16>, Vec<(Peer, Option<Status>)>>,
-    /// The shards to which a bureau has just saved.
-    saving: Vec<u16>,
-    /// Whether the witnesses have just seen a directory go on that is partly silent.
-    directory_goes_on: bool,
+    /// Each group's replicas, by its shard. `None` for one that has been silent throughout.
+    replicas: BTreeMap<Option<u16>, BTreeMap<Peer, Option<Status>>>,
+    /// The groups to which a bureau has just saved, or which the witnesses have seen go on.
+    working: BTreeSet<GroupName>,
+    /// The last entry of each group that any witness has named.
+    reached: BTreeMap<GroupName, EntryId>,
+    /// The witnesses that have answered.
+    witnesses: BTreeSet<PublicKey>,
 }
 
 impl Session {
-    pub(super) async fn hear(&self, groups: &[Group], wanted: impl Fn(u16) -> bool) -> anyhow::Result<Heard> {
-        let ask = async |group: &Group| {
-            let answers = Admin::new(&self.node, &group.members).status().await;
-            (group.shard, Vec::from_iter(answers.into_iter().map(|(peer, status)| (peer, status.ok()))))
-        };
-        let (witnesses, watched) = (self.witnesses()?, tokio::time::sleep(WATCH_TIME));
-        let progress = async || {
-            let answers = witnesses.each(WITNESS_TIME).await.into_iter();
-            BTreeMap::from_iter(
-                answers.filter_map(|(peer, it)| Some((peer, it.ok()?.held(GroupName::Directory)?.committed()))),
-            )
-        };
-        let (replicas, before) = tokio::join!(join_all(groups.iter().map(ask)), progress());
-        let mut heard =
-            Heard { replicas: replicas.into_iter().collect(), saving: Vec::new(), directory_goes_on: false };
-        if !heard.silent(None).is_empty() {
-            watched.await;
-            let after = progress().await;
-            heard.directory_goes_on = before.keys().filter_map(|peer| after.get(peer)).max() > before.values().max();
-        }
-        let shards = || groups.iter().filter_map(|group| group.shard);
-        // A shard may be out of this machine's reach only.
-        if shards().any(|shard| wanted(shard) && !heard.silent(Some(shard)).is_empty())
-            && heard.running(None).count() > 0
-        {
-            let members = self.folder.orders()?.directory.members;
-            let endpoints = members.iter().filter(|member| matches!(member.role, Role::Endpoint { .. }));
-            for checkup in join_all(endpoints.map(|endpoint| self.examine(endpoint.key))).await.into_iter().flatten() {
-                heard.saving.extend((0..).zip(checkup.shards).filter_map(|(shard, tried)| tried.ok().map(|()| shard)));
+    /// A group may be slow, or out of this machine's reach only. So while a replica is silent of one that `is_at_stake`,
+    /// this asks again, has the bureaus try to save, and watches the registers. Those show a try that ended too late.
+    pub(super) async fn hear(
+        &self,
+        groups: &[Group],
+        is_at_stake: impl Fn(&Heard, &Group) -> bool,
+        tell: impl Fn(String),
+    ) -> anyhow::Result<Heard> {
+        let mut heard = Heard::default();
+        heard.note_replicas(self.ask_replicas(groups).await);
+        for look in 0..LOOKS {
+            let is_in_doubt = |group: &&Group| !heard.silent(group.shard).is_empty() && is_at_stake(&heard, group);
+            let doubted = Vec::from_iter(groups.iter().filter(is_in_doubt));
+            match look {
+                _ if doubted.is_empty() => break,
+                0 => heard.note_registers(&self.await_registers().await?),
+                1 => doubted.iter().for_each(|group| tell(format!("Making sure that {group} has stopped."))),
+                _ => {}
             }
+            let asks_bureaus = doubted.iter().any(|group| group.shard.is_some()) && heard.reaches_directory();
+            let saving = async { if asks_bureaus { self.shards_that_save().await } else { Ok(Vec::new()) } };
+            let (answers, saving, ()) = tokio::join!(self.ask_replicas(groups), saving, sleep(LOOK_TIME));
+            heard.note_replicas(answers);
+            heard.working.extend(saving?);
+            heard.note_registers(&self.await_registers().await?);
         }
         Ok(heard)
+    }
+
+    async fn ask_replicas(&self, groups: &[Group]) -> Vec<(Option<u16>, Peer, Option<Status>)> {
+        let ask = async |group: &Group| {
+            let (shard, answers) = (group.shard, Admin::new(&self.node, &group.members).status().await);
+            answers.into_iter().map(move |(peer, status)| (shard, peer, status.ok()))
+        };
+        join_all(groups.iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    async fn shards_that_save(&self) -> anyhow::Result<Vec<GroupName>> {
+        let members = self.folder.orders()?.directory.members;
+        let endpoints = members.iter().filter(|member| matches!(member.role, Role::Endpoint { .. }));
+        let checkups = join_all(endpoints.map(|endpoint| self.examine(endpoint.key))).await.into_iter().flatten();
+        let tries = checkups.flat_map(|checkup| (0..).zip(checkup.shards));
+        Ok(tries.filter(|(_, tried)| tried.is_ok()).map(|(shard, _)| GroupName::Shard(shard)).collect())
     }
 }
 
 impl Heard {
+    fn note_replicas(&mut self, answers: Vec<(Option<u16>, Peer, Option<Status>)>) {
+        for (shard, peer, status) in answers {
+            let known = self.replicas.entry(shard).or_default().entry(peer).or_default();
+            *known = status.or(known.take());
+        }
+    }
+
+    /// A witness's first answer shows no progress, since it may have had more than the others all along.
+    fn note_registers(&mut self, reading: &Reading) {
+        for (group, held) in reading.groups() {
+            let known = reading.answers.iter().filter(|answer| self.witnesses.contains(&answer.witness));
+            if known.filter_map(|answer| answer.held(group)?.committed()).max() > self.reached.get(&group).copied() {
+                self.working.insert(group);
+            }
+            let reached = held.committed().max(self.reached.get(&group).copied());
+            self.reached.extend(reached.map(|entry| (group, entry)));
+        }
+        self.witnesses.extend(reading.answers.iter().map(|answer| answer.witness));
+    }
+
+    fn reaches_directory(&self) -> bool {
+        self.running(None).next().is_some()
+    }
+
     pub fn running(&self, shard: Option<u16>) -> impl Iterator<Item = (Peer, &Status)> {
         self.replicas.get(&shard).into_iter().flatten().filter_map(|(peer, status)| Some((*peer, status.as_ref()?)))
     }
@@ -94,14 +134,23 @@ impl Heard {
                 && !matches!(status.phase, Phase::Behind | Phase::Divided | Phase::Forgotten)
         };
         let whole = self.running(shard).filter(|(_, status)| is_whole(status)).count();
-        if copy.is_some() && 2 * whole > self.replicas.get(&shard).map_or(0, Vec::len) {
+        if copy.is_some() && 2 * whole > self.replicas.get(&shard).map_or(0, BTreeMap::len) {
             return Some("most of its replicas are running, and have all that the copy has".into());
         }
-        if shard.is_none() && self.directory_goes_on {
-            return Some("this machine cannot reach all of it, but the witnesses see it working".into());
-        }
-        let saves = shard.is_some_and(|shard| self.saving.contains(&shard)) && !self.silent(shard).is_empty();
-        saves.then(|| "this machine cannot reach all of it, but a bureau saves to it".into())
+        let (group, sign) = match shard {
+            None => (GroupName::Directory, "the witnesses see it working"),
+            Some(shard) => (GroupName::Shard(shard), "a bureau saves to it, or the witnesses see it working"),
+        };
+        (self.working.contains(&group) && !self.silent(shard).is_empty())
+            .then(|| format!("this machine cannot reach all of it, but {sign}"))
+    }
+
+    /// Why this machine cannot tell whether a silent shard works. An idle one shows that only to a bureau.
+    pub fn blindness(&self, shard: Option<u16>) -> Option<String> {
+        let is_cut_off = self.working.contains(&GroupName::Directory) && !self.reaches_directory();
+        let why = "this machine cannot reach all of it, nor the directory, which the witnesses see working: mend the way \
+                   to the directory, or if its replicas have changed, copy the present network.toml here";
+        (is_cut_off && !self.silent(shard).is_empty()).then(|| why.into())
     }
 
     /// The replicas that answered, of every group.

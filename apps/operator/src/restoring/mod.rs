@@ -79,9 +79,15 @@ impl Session {
             let is_known = copies.iter().any(|copy| copy.group.to_string() == *name);
             ensure!(is_known, files::blame(&asked.source, format!("holds no such group as {name:?}")));
         }
-        let heard = self.hear(&groups, |shard| copies.iter().any(|copy| copy.group.shard == Some(shard))).await?;
+        let objection = |heard: &Heard, copy: &Copy| {
+            heard.objection(copy.group.shard, copy.examined(), registers.get(&copy.group.name()))
+        };
+        let is_at_stake = |heard: &Heard, group: &Group| {
+            copies.iter().any(|copy| copy.group.shard == group.shard && objection(heard, copy).is_none())
+        };
+        let heard = self.hear(&groups, is_at_stake, &tell).await?;
         copies.retain(|copy| {
-            let objection = heard.objection(copy.group.shard, copy.examined(), registers.get(&copy.group.name()));
+            let objection = objection(&heard, copy).or_else(|| heard.blindness(copy.group.shard));
             objection.inspect(|why| tell(format!("{} is left alone: {why}.", copy.group))).is_none()
         });
         let advice = "if a group has lost its majority, stop its survivors, and restore from the folder of the newest";
