@@ -64,8 +64,11 @@ fn go_back_behind_a_bureau(nodes: &[&str]) -> Network {
 fn hear_the_new_bureau(network: &mut Network) {
     network.start_node(NEW_ENDPOINT);
     network.await_cause("directory_closed");
-    let has_taken = |name: &String| network.log_of(name).contains("has left its bookmark");
-    eventually("a deposit", || network.names().into_iter().find(has_taken).ok_or(()));
+    await_any(network, "has left its bookmark");
+}
+
+fn await_any(network: &Network, words: &str) {
+    eventually(words, || network.names().into_iter().find(|name| network.log_of(name).contains(words)).ok_or(()));
 }
 
 /// The operator confirms the members without that bureau.
@@ -109,14 +112,58 @@ fn the_loss_that_a_forgotten_bureau_showed_outlasts_a_restore_of_the_closed_dire
 }
 
 #[test]
+fn a_forgotten_bureaus_bookmark_that_no_shard_has_read_outlasts_restores_of_the_directory() {
+    let mut network = go_back_behind_a_bureau(&["directory", "log", WITNESS, ENDPOINT]);
+    let (shard, directory) = (network.stop("log"), network.stop("directory"));
+    network.copy(&network.home_of(&directory[0]), "copy");
+    directory.iter().for_each(|name| network.start_node(name));
+    hear_the_new_bureau(&mut network);
+    network.kill(NEW_ENDPOINT);
+    for _ in 0..2 {
+        network.stop("directory");
+        network.restore(&["copy", "--give-up-lost-orders"]);
+        network.run(&["admin", "stories", "eve", "--story", "harbour"]).ok();
+    }
+    shard.iter().for_each(|name| network.start_node(name));
+    assert_eq!(await_verdict(&network).code, Some(1));
+}
+
+fn await_verdict(network: &Network) -> Ran {
+    let has_verdict = |ran: &Ran| ran.code == Some(0) || ran.out.contains(LOST);
+    eventually("a verdict", || Some(network.run(&AUDIT)).filter(has_verdict).ok_or(()))
+}
+
+#[test]
+fn a_revoked_bureaus_bookmark_fails_no_sound_audit_after_a_prune_and_a_restore() {
+    let (mut network, ..) = add_a_bureau_after_copying(&[]);
+    eventually("a bookmark", || fs::read(network.home_of(NEW_ENDPOINT).join("data/log-bookmarks")));
+    network.kill(NEW_ENDPOINT);
+    network.copy(&network.home_of(NEW_ENDPOINT), "revoked");
+    network.run(&["admin", "revoke", "new"]).ok();
+    network.prove("ana", "harbour", "later");
+    network.spawn("revoked", &["endpoint", "--home", "revoked"]);
+    await_any(&network, "has left its bookmark");
+    network.run(&AUDIT).ok();
+    await_any(&network, "has answered for");
+
+    network.prune_everything();
+    network.prove("ana", "harbour", "after the prune");
+    assert!(network.run(&AUDIT).ok().contains("pruned"));
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.stop("log");
+    network.restore(&["backup", "--group", "log-0"]);
+    assert_eq!(await_verdict(&network).code, Some(0));
+    network.await_status("All is well");
+}
+
+#[test]
 fn a_forgotten_bureau_fails_no_audit_of_a_shard_that_has_its_receipts() {
     let network = forget_a_bureau_with(&["directory", WITNESS]);
     network.run(&AUDIT).ok();
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_the_loss_that_only_a_revoked_bureau_knows_of_fails_audits() {
+fn the_loss_that_only_a_revoked_bureau_knows_of_fails_audits() {
     let mut network = go_back_behind_a_bureau(&["log", WITNESS, ENDPOINT]);
     network.copy(&network.home_of(NEW_ENDPOINT), "revoked");
     let succeeds = |words: &[&str]| Some(network.run(words)).filter(|ran| ran.code == Some(0)).ok_or(());
@@ -124,9 +171,7 @@ fn known_issue_the_loss_that_only_a_revoked_bureau_knows_of_fails_audits() {
     network.run(&["admin", "revoke", "new"]).ok();
     network.spawn("revoked", &["endpoint", "--home", "revoked"]);
     network.await_log("revoked", "does not allow this key");
-    let has_verdict = |ran: &Ran| ran.code == Some(0) || ran.out.contains(LOST);
-    let audit = eventually("a verdict", || Some(network.run(&AUDIT)).filter(has_verdict).ok_or(()));
-    assert_ne!(audit.code, Some(0), "a known issue: the audit passes");
+    assert_ne!(await_verdict(&network).code, Some(0), "the audit passes");
 }
 
 /// Only snapshots are lost, and every node loses power.
@@ -199,10 +244,22 @@ async fn an_editor_whose_witnesses_were_all_replaced_does_not_wait_them_out() {
     network.await_status("log-0");
     network.kill(WITNESS);
     let home = alibi_base::Home::new(network.path("eve"));
-    let (file, key) = (alibi_records::Network::of(&home).unwrap(), home.identity().unwrap());
+    let present = alibi_records::Network::of(&alibi_base::Home::new(network.path("alibi-network"))).unwrap();
+    let (first, key) = (alibi_records::Network::of(&home).unwrap(), home.identity().unwrap());
     // She would wait a day for them, which no stall can be taken for.
-    let found = alibi_log::Shards::find_awaiting_witnesses(&file, &key, Duration::from_secs(24 * 3600));
-    tokio::time::timeout(Duration::from_secs(120), found).await.unwrap().unwrap();
+    let find = |file| alibi_log::Shards::find_awaiting_witnesses(file, &key, Duration::from_secs(24 * 3600));
+    // Under 10 s, but for what this machine meanwhile makes an editor with the present file wait.
+    let limit = async {
+        for _ in 0..9 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            find(&present).await.unwrap();
+        }
+    };
+    tokio::select! {
+        found = find(&first) => drop(found.unwrap()),
+        () = limit => panic!("she still waits"),
+        () = tokio::time::sleep(Duration::from_secs(120)) => panic!("neither has found the log"),
+    }
 }
 
 #[test]

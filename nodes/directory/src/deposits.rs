@@ -1,11 +1,12 @@
-//! The shards' bookmarks of endpoints that the directory has forgotten.
+//! The shards' bookmarks of endpoints that the directory has forgotten or revoked.
 //!
 //! No audit asks such an endpoint, and it may be the only node that knows of lost receipts. So it leaves its bookmarks
 //! with the directory. Their shards have signed them, so they need no trust.
+//! The directory's register has each until its shard has answered for it, so that no restore drops it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use alibi_base::{Identity, PublicKey, Signature, codec};
+use alibi_base::{Hash, Identity, PublicKey, Signature, codec};
 use alibi_replica::Unavailable;
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,10 @@ impl Deposit {
         let text = text(self.shard, endpoint, &self.bookmark);
         log_keys.iter().any(|key| key.verifies(PURPOSE, &text, &self.signature))
     }
+
+    pub(crate) fn left_by(&self, endpoint: PublicKey) -> Kept {
+        Kept { shard: self.shard, endpoint, bookmark: self.bookmark.clone() }
+    }
 }
 
 fn text(shard: u16, endpoint: PublicKey, bookmark: &[u8]) -> Vec<u8> {
@@ -52,29 +57,77 @@ impl Call for GetDeposits {
     type Reply = Result<Vec<(u16, Vec<u8>)>, Unavailable>;
 }
 
-#[derive(Default, Serialize, Deserialize)]
-pub struct Deposits(BTreeMap<(u16, PublicKey), Vec<Vec<u8>>>);
+/// From a shard's leader. It has all of these bookmarks or has recorded their loss, and its witnesses hold that.
+#[derive(Serialize, Deserialize)]
+pub struct Answered {
+    pub shard: u16,
+    pub bookmarks: BTreeSet<Hash>,
+}
 
-impl Deposits {
-    pub fn would_keep(&self, endpoint: PublicKey, deposit: &Deposit) -> bool {
-        self.0.get(&(deposit.shard, endpoint)).is_none_or(|kept| kept.len() < MOST && !kept.contains(&deposit.bookmark))
+impl Call for Answered {
+    const NAME: &'static str = "directory.deposits.answered";
+    const MAX_REQUEST: usize = 1 << 20;
+    type Reply = Result<(), Unavailable>;
+}
+
+impl Answered {
+    pub(crate) fn name_of(bookmark: &[u8]) -> Hash {
+        Hash::of(PURPOSE, &bookmark)
     }
 
-    pub fn keep(&mut self, endpoint: PublicKey, deposit: Deposit) {
-        if self.would_keep(endpoint, &deposit) {
-            self.0.entry((deposit.shard, endpoint)).or_default().push(deposit.bookmark);
+    fn covers(&self, kept: &Kept) -> bool {
+        kept.shard == self.shard && self.bookmarks.contains(&Self::name_of(&kept.bookmark))
+    }
+}
+
+/// A deposit whose signature has been checked.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Kept {
+    shard: u16,
+    endpoint: PublicKey,
+    bookmark: Vec<u8>,
+}
+
+/// Each with whether its shard has answered for it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Deposits(BTreeMap<Kept, bool>);
+
+impl Deposits {
+    pub fn would_keep(&self, new: &Kept) -> bool {
+        let is_alike = |old: &&Kept| (old.shard, old.endpoint) == (new.shard, new.endpoint);
+        !self.0.contains_key(new) && self.0.keys().filter(is_alike).count() < MOST
+    }
+
+    pub fn keep(&mut self, new: Kept) {
+        if self.would_keep(&new) {
+            self.0.insert(new, false);
         }
+    }
+
+    /// Those of which only the directory may know.
+    pub fn unanswered(&self) -> impl Iterator<Item = &Kept> {
+        self.0.iter().filter(|(_, is_answered)| !**is_answered).map(|(kept, _)| kept)
+    }
+
+    pub fn awaits(&self, answered: &Answered) -> bool {
+        self.unanswered().any(|kept| answered.covers(kept))
+    }
+
+    pub fn note(&mut self, answered: &Answered) {
+        self.0.iter_mut().for_each(|(kept, is_answered)| *is_answered |= answered.covers(kept));
     }
 
     /// With those of shards that the directory has forgotten too.
     pub fn for_audit(&self, shard: u16, listed_shards: u16) -> Vec<(u16, Vec<u8>)> {
-        let wanted = self.0.iter().filter(|((of, _), _)| *of == shard || *of >= listed_shards);
-        wanted.flat_map(|((of, _), kept)| kept.iter().map(|bookmark| (*of, bookmark.clone()))).collect()
+        let wanted = self.0.keys().filter(|kept| kept.shard == shard || kept.shard >= listed_shards);
+        wanted.map(|kept| (kept.shard, kept.bookmark.clone())).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use alibi_replica::Machine;
+
     use super::*;
 
     const ENDPOINT: PublicKey = PublicKey([1; 32]);
@@ -97,7 +150,26 @@ mod tests {
     #[test]
     fn an_audit_gets_each_once_of_its_own_shard_and_of_forgotten_ones() {
         let (key, mut deposits) = (Identity::generate(), Deposits::default());
-        [0, 0, 1, 2].into_iter().for_each(|shard: u8| deposits.keep(ENDPOINT, deposit(shard.into(), &[shard], &key)));
+        for shard in [0u8, 0, 1, 2] {
+            deposits.keep(deposit(shard.into(), &[shard], &key).left_by(ENDPOINT));
+        }
         assert_eq!(deposits.for_audit(0, 2), [(0, vec![0]), (2, vec![2])]);
+    }
+
+    #[test]
+    fn the_register_has_as_many_as_fit_until_their_own_shard_has_answered() {
+        let (key, (mut state, _folder)) = (Identity::generate(), crate::state::tests::blank());
+        let (bare, bookmarks) = (state.head(), Vec::from_iter((0..40).map(|byte| [byte; 4000])));
+        bookmarks.iter().for_each(|it| state.deposits.keep(deposit(0, it, &key).left_by(ENDPOINT)));
+        let mut answer = |shard, bookmarks: &[[u8; 4000]]| {
+            let bookmarks = bookmarks.iter().map(|it| Answered::name_of(it)).collect();
+            state.deposits.note(&Answered { shard, bookmarks });
+            assert!(state.head().len() <= alibi_witness::MAX_HEAD && state.descends_from(&state.head()).unwrap());
+            state.head()
+        };
+        let count = |head: Vec<u8>| crate::head::Head::decode(&head).unwrap().1.len();
+        assert_eq!([answer(1, &bookmarks), answer(0, &bookmarks[1..])].map(count), [16, 1]);
+        assert_eq!(answer(0, &bookmarks), bare);
+        assert_eq!(state.deposits.for_audit(0, 1).len(), 40);
     }
 }

@@ -5,8 +5,10 @@ use std::io;
 
 use alibi_base::{Hash, codec};
 use alibi_records::witness::{Held, Register};
+use alibi_witness::MAX_HEAD;
 use serde::{Deserialize, Serialize};
 
+use crate::deposits::{Deposits, Kept};
 use crate::joinings::Joinings;
 use crate::marks::Newest;
 use crate::trail::Footprint;
@@ -26,6 +28,29 @@ pub(crate) struct Head {
     pub is_closed: bool,
 }
 
+impl Head {
+    /// The unanswered deposits follow it, as far as they fit.
+    pub fn encode(&self, deposits: &Deposits) -> Vec<u8> {
+        let mut bytes = codec::encode(self);
+        for deposit in deposits.unanswered().map(codec::encode) {
+            if bytes.len() + deposit.len() <= MAX_HEAD {
+                bytes.extend(deposit);
+            }
+        }
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> io::Result<(Self, Vec<Kept>)> {
+        let ((head, mut rest), mut deposits) = (codec::decode_prefix(bytes).map_err(io::Error::other)?, Vec::new());
+        while !rest.is_empty() {
+            let (deposit, after) = codec::decode_prefix(rest).map_err(io::Error::other)?;
+            deposits.push(deposit);
+            rest = after;
+        }
+        Ok((head, deposits))
+    }
+}
+
 /// What any later epoch of the directory must go on from, by its register.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Legacy {
@@ -38,6 +63,8 @@ pub struct Legacy {
     pub marks: Newest,
     /// Whether the operator had yet to confirm the members.
     pub is_closed: bool,
+    /// Those for which no shard had answered.
+    pub(crate) deposits: BTreeSet<Kept>,
 }
 
 impl Legacy {
@@ -50,7 +77,8 @@ impl Legacy {
     }
 
     fn with(mut self, newer: &Register) -> io::Result<Self> {
-        let head: Head = codec::decode(&newer.head).map_err(io::Error::other)?;
+        let (head, deposits) = Head::decode(&newer.head)?;
+        self.deposits.extend(deposits);
         let reached = head.position.max(head.snapshot.map_or(0, |(number, _)| number));
         self.key_changes.extend(head.key_changes);
         let Head { last_order, joinings, marks, is_closed, .. } = head;

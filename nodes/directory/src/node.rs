@@ -163,7 +163,7 @@ enum Callers {
     Surveyors,
     /// Those who must know which reporters and editors are enrolled.
     Gatekeepers,
-    /// Log replicas, for what they may read even of a closed directory.
+    /// Log replicas, for what they may ask even of a closed directory.
     Shards,
     /// Nodes and editors, for the news, which is itself a confirmed read.
     Followers,
@@ -311,7 +311,7 @@ impl Server {
         self.node.serve(|_| true, move |caller, shown| server.clone().heed(caller, shown));
         let server = self.clone();
         self.node.serve(|_| true, move |caller, deposit| server.clone().take_deposit(caller, deposit));
-        // A restore of the directory would drop them, so a shard must not wait for the operator to record its loss.
+        self.serve(Callers::Shards, Self::take_answer);
         self.serve(Callers::Shards, |server, _, GetDeposits(shard)| async move {
             server.replica.local(|state| state.deposits.for_audit(shard, state.view.roster.log_shards()))
         });

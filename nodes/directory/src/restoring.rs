@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
-use alibi_base::{Peer, PublicKey, codec};
+use alibi_base::{Peer, PublicKey};
 use alibi_records::roster::Member;
 use alibi_records::snapshot::SnapshotId;
 use alibi_records::witness::Held;
@@ -90,8 +90,8 @@ impl<'a> Restoring<'a> {
     /// From a backup, or a stopped replica's folder.
     pub fn new(source: &Path, seen: &'a Seen, register: &Held) -> io::Result<Self> {
         let (mut source, mut dropped_orders) = (Source::read(source)?, 0);
-        let head = source.last_value(register).and_then(|value| codec::decode::<Head>(&value.head).ok());
-        let has_seen_all = head.and_then(|head| head.last_order).is_some_and(|last| seen.orders.contains(&last));
+        let head = source.last_value(register).and_then(|value| Head::decode(&value.head).ok());
+        let has_seen_all = head.and_then(|(head, _)| head.last_order).is_some_and(|last| seen.orders.contains(&last));
         if has_seen_all {
             source.omit::<State>(register, |command, doubt| {
                 let Command::Order(order, _) = command else { return false };
@@ -158,9 +158,10 @@ impl<'a> Restoring<'a> {
         let closes = self.closes();
         let former = Command::WereAnchors(seen.former_nodes.iter().copied().collect());
         // An order that is given up stays owed until the next, or a second restore could give editors their stories back.
-        let Legacy { reached, last_order, key_changes, joinings, marks, .. } = legacy.clone();
+        let Legacy { reached, last_order, key_changes, joinings, marks, deposits, .. } = legacy.clone();
         let last = Command::Succeed(Succession { start, reached, last_order, key_changes, joinings, marks, closes });
-        let then = Vec::from_iter(orders.chain(joined).chain((0..PARTS).map(recall)).chain([former, last]));
+        let recalled = orders.chain(joined).chain((0..PARTS).map(recall));
+        let then = Vec::from_iter(recalled.chain(deposits.into_iter().map(Command::Deposit)).chain([former, last]));
         alibi_replica::restore(source, data, replicas, epoch, start, &then).await
     }
 }

@@ -166,7 +166,8 @@ impl Machine for State {
                 self.order(order, &[]);
                 self.is_closed &= self.trail.end() == before;
             }
-            Command::Deposit(endpoint, deposit) => self.deposits.keep(endpoint, *deposit),
+            Command::Deposit(deposit) => self.deposits.keep(deposit),
+            Command::Answered(answered) => self.deposits.note(&answered),
             Command::ReleasedTidemark(change) => self.released_marks.change(change),
             Command::KeepReleasedMark(shard, mark) => _ = self.released_marks.endpoints.insert((shard, mark)),
             Command::ReleasedLeap(start) => self.released_leap(start),
@@ -200,15 +201,15 @@ impl Machine for State {
     }
 
     fn head(&self) -> Vec<u8> {
-        codec::encode(&Head::of(self))
+        Head::of(self).encode(&self.deposits)
     }
 
     fn descends_from(&self, head: &[u8]) -> io::Result<bool> {
-        codec::decode::<Head>(head).map_err(io::Error::other)?.is_ancestor_of(self)
+        Head::decode(head)?.0.is_ancestor_of(self)
     }
 
     fn own_up(&self, head: &[u8]) -> io::Result<Option<Command>> {
-        let head = codec::decode::<Head>(head).map_err(io::Error::other)?;
+        let (head, _) = Head::decode(head)?;
         let reached = head.position.max(head.snapshot.map_or(0, |(number, _)| number));
         let is_news = !self.is_closed && reached >= self.sound_from && !head.is_ancestor_of(self)?;
         Ok(is_news.then(|| closing_above(reached.max(self.view.position))))

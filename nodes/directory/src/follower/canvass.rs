@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{Follower, RETRY, TIMEOUT};
-use crate::deposits::GetDeposits;
+use crate::deposits::{Answered, GetDeposits};
 use crate::{Deposit, Error};
 
 /// An endpoint that runs finds a directory that has just started well within this time.
@@ -64,14 +64,20 @@ impl Follower {
         self.0.node.serve(is_replica, move |_, GetBookmarks(shard)| ready(bookmarks_of(shard)));
     }
 
-    /// For endpoints: what to leave with a directory that has forgotten this one.
+    /// For endpoints: what to leave with a directory that has forgotten or revoked this one.
     pub fn deposit_if_forgotten(&self, deposits: impl Fn() -> Vec<Deposit> + Send + Sync + 'static) {
         self.0.deposits.get_or_init(|| Box::new(deposits));
     }
 
-    /// For log replicas: the bookmarks that forgotten endpoints have left of this shard and of forgotten ones.
+    /// For log replicas: the bookmarks that former endpoints have left of this shard and of forgotten ones.
     pub async fn deposits(&self, shard: u16) -> Result<Vec<(u16, Vec<u8>)>, Error> {
         self.group().call_any(&GetDeposits(shard), TIMEOUT).await
+    }
+
+    /// For a shard's leader, once its witnesses hold its answer to these deposits.
+    pub async fn note_answered(&self, shard: u16, bookmarks: &[Vec<u8>]) -> Result<(), Error> {
+        let bookmarks = bookmarks.iter().map(|bookmark| Answered::name_of(bookmark)).collect();
+        self.group().call(&Answered { shard, bookmarks }, TIMEOUT).await
     }
 
     /// For log replicas: the answers of the endpoints, and the names of those that gave none.

@@ -7,6 +7,7 @@ use alibi_replica::Unavailable;
 use super::Server;
 use crate::admissions::live_keys;
 use crate::calls::{Compare, Show};
+use crate::deposits::Answered;
 use crate::state::{Command, closing_above};
 use crate::{Bookmark, Deposit};
 
@@ -46,15 +47,25 @@ impl Server {
         Ok(())
     }
 
-    /// An enrolled endpoint is asked before each audit, and a revoked one was not forgotten.
+    /// An enrolled endpoint is asked before each audit.
     pub(super) async fn take_deposit(self, caller: PublicKey, deposit: Deposit) -> Result<(), Unavailable> {
-        let is_news = self.replica.local(|state| {
-            let is_known = state.view.roster.is_node(&caller) || state.listing.is_revoked(&caller);
-            !is_known && state.deposits.would_keep(caller, &deposit)
-        })?;
-        if is_news && deposit.is_signed(caller, live_keys(&self.network.log_keys)) {
-            self.replica.propose(&Command::Deposit(caller, Box::new(deposit))).await?;
-            tracing::warn!(%caller, "an endpoint that the directory has forgotten has left its bookmark of a shard");
+        let kept = deposit.left_by(caller);
+        if self.replica.local(|state| !state.view.roster.is_node(&caller) && state.deposits.would_keep(&kept))?
+            && deposit.is_signed(caller, live_keys(&self.network.log_keys))
+        {
+            self.replica.propose(&Command::Deposit(kept)).await?;
+            let witnessed = self.replica.witnessed().await;
+            tracing::warn!(%caller, "an endpoint that is no member has left its bookmark of a shard");
+            return witnessed;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn take_answer(self, _: PublicKey, answered: Answered) -> Result<(), Unavailable> {
+        if self.replica.local(|state| state.deposits.awaits(&answered))? {
+            let shard = answered.shard;
+            self.replica.propose(&Command::Answered(answered)).await?;
+            tracing::info!(shard, "a shard has answered for the bookmarks that were left of it");
         }
         Ok(())
     }

@@ -6,10 +6,11 @@ use alibi_records::snapshot::Delta;
 use serde::{Deserialize, Serialize};
 
 use super::released;
+use crate::deposits::{Answered, Kept};
 use crate::listing::Application;
 use crate::succession::{RosterPart, Succession};
 use crate::surveys::{Boot, Dispatch};
-use crate::{Deposit, Finding, Order, marks};
+use crate::{Finding, Order, marks};
 
 /// Those that are called `Released` are only in the logs of releases up to 0.6.
 #[derive(Serialize, Deserialize)]
@@ -82,6 +83,6 @@ pub enum Command {
     RecallJoinings(Vec<u64>),
     /// Signed by the leader. It counts only if it follows the newest snapshot.
     Publish(Box<Delta>),
-    /// From this endpoint, which the directory has forgotten.
-    Deposit(PublicKey, Box<Deposit>),
+    Deposit(Kept),
+    Answered(Answered),
 }

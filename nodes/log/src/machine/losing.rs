@@ -62,9 +62,11 @@ impl Log {
     /// A log with the head's tree may still have lost the record of its last spans, which were `missing`.
     pub fn lacking(&self, head: &Head, missing: usize, has_tree: bool) -> Vec<Span> {
         // Each may have joined other old days than the other has, but a span stands for all that were filed before it.
+        // So does one that is on record as lost, since those were compared with it.
         let shared = || {
-            let own = self.state.filed_so_far().0;
-            head.filed().iter().rposition(|span| own.iter().any(|own| own.tree == span.tree)).map_or(0, |last| last + 1)
+            let (own, lost) = (self.state.filed_so_far().0, &self.state.missing.0);
+            let is_settled = |span: &Span| own.iter().any(|own| own.tree == span.tree) || lost.contains(span);
+            head.filed().iter().rposition(is_settled).map_or(0, |last| last + 1)
         };
         let had = if has_tree { head.spans.len().saturating_sub(missing) } else { shared() };
         self.unrecorded(head.spans[had..].into())

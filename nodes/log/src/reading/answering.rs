@@ -63,7 +63,7 @@ impl Reading {
         heads.into_iter().flatten().map(|head| Bookmark { signature: None, epoch, head, missing: 0 }).collect()
     }
 
-    /// The bookmarks of endpoints that the directory has forgotten, each with its shard.
+    /// The bookmarks of endpoints that the directory has forgotten or revoked, each with its shard.
     pub(super) async fn deposits(&self) -> Result<Vec<(u16, Bookmark)>, Unavailable> {
         let all = self.directory.deposits(self.shard).await.or(Err(Unavailable::CatchingUp))?;
         all.iter().map(|(shard, bytes)| Ok((*shard, codec::decode(bytes).or(Err(Unavailable::CatchingUp))?))).collect()
@@ -78,12 +78,17 @@ impl Reading {
                 continue;
             }
             for (shard, bookmark) in self.deposits().await.unwrap_or_default() {
+                let bytes = codec::encode(&bookmark);
                 if shard == self.shard
-                    && !answered.contains(&bookmark)
+                    && !answered.contains(&bytes)
                     && self.answer_for(&bookmark, Some(ARCHIVE_TIME)).await.is_ok()
+                    && self.replica.witnessed().await.is_ok()
                 {
-                    answered.push(bookmark);
+                    answered.push(bytes);
                 }
+            }
+            if !answered.is_empty() {
+                let _ = self.directory.note_answered(self.shard, &answered).await;
             }
         }
     }

@@ -86,6 +86,21 @@ async fn a_newer_copy_brings_back_the_days_that_an_older_one_had_lost() {
 }
 
 #[tokio::test]
+async fn a_bookmark_whose_loss_is_on_record_fails_no_more_days_as_it_ages() {
+    for last in 5..9 {
+        let (shard, mut rng) = (Shard::with_days(1..=last).await, StdRng::seed_from_u64(1));
+        let (head, mut old) = (shard.log.own_head(), shard.after(usize::from(last) - 1).await);
+        let lost = old.log.lacking(&head, 0, false);
+        old.apply(old.log.record_of_loss(&head, lost, true).unwrap());
+        assert_eq!(old.failing(), [last]);
+        for day in last..600 {
+            old.save(Day(day), &mut rng);
+            assert_eq!(old.log.lacking(&head, 0, false), [], "on day {day}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_head_stays_small_and_is_exact_for_its_last_days() {
     let shard = Shard::with_days(1..=1000).await;
     let spans = shard.log.spans();
