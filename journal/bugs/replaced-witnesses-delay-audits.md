@@ -9,5 +9,6 @@ The independent test of the mends to the witnesses found it.
 **Fix.** She asks after a second of their silence, and goes on waiting for them meanwhile.
 
 **Test.** `an_editor_whose_witnesses_were_all_replaced_does_not_wait_them_out`, in `cli/tests/restore/hearing.rs`.
+Its limit of 10 s had become 120 s, for busy machines. Now she must finish before an editor with the present file has found the log nine times, a second apart. Only a stall that slows both lengthens that.
 
 **Cost.** Such an audit still takes a second longer, until she has the new file.

@@ -12,11 +12,17 @@ The independent test of the mends to audits found it, in [an unreleased mend](fo
 
 **Cost.** A closed directory answers one call from each shard every 10 s.
 
-**Left.** A restore still drops a bookmark that no shard has read: for 10 s, while the shard is down, or if the directory has forgotten that shard too. The bureau leaves it again when it next runs, so the runbook has the operator keep its home.
+## A bookmark that no shard had read
 
-## Open: a revoked bureau is not heard
+A restore still dropped one for 10 s, while the shard was down, or if the directory had forgotten that shard too. That was read in the code.
 
-It was read in `take_deposit`. No audit asks or names a revoked endpoint, and the directory drops its bookmarks. If a shard goes back with its witnesses and no other endpoint saw more, audits pass, even while that bureau runs.
-The test is `known_issue_the_loss_that_only_a_revoked_bureau_knows_of_fails_audits`.
+**Fix.** A bookmark follows the directory's head in its register, and a restore gives it to the new directory. It leaves the register once the shard's leader says that it has answered for it, in a state that its witnesses hold.
+A head with no such bookmark has the bytes that it had in 0.7.0.
 
-No mend has been tried. The shard has signed those bookmarks, so the directory could take them. But each ordinary revocation would then leave bookmarks for good, and nobody has tested audits against such old ones after a prune or a restore.
+**Tests.** `a_forgotten_bureaus_bookmark_that_no_shard_has_read_outlasts_restores_of_the_directory`, whose audit passed without the fix, and `the_register_has_as_many_as_fit_until_their_own_shard_has_answered`.
+
+**Cost.** The head is a few kB larger for each, for some 10 s. A shard that has any makes one more call every 10 s.
+
+**Passed over.** Keeping them in the operator's folder, which misses those that come after her last command. Keeping all in the register for good, which would fill it.
+
+**Left.** A head holds 64 kB, so of dozens that wait at once, some enter it only as others leave.
