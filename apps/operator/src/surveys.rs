@@ -101,17 +101,22 @@ impl Folder {
             from.0.saturating_sub(today.0) <= ahead,
             BadInput(format!("--from {from} is in the future, so it would fail no receipt; today is {today} in UTC"))
         );
-        let Some(role) = role.filter(|role| role.surveyed().is_some() && !names_key(who, key)) else { return Ok(()) };
-        // Nothing keeps a revoked anchor's name, and its successor often has the same.
+        if names_key(who, key) {
+            return Ok(());
+        }
+        // Nothing keeps a revoked anchor's name, and its successor or forerunner often has the same.
         let revoked = |home: Home| {
-            let (old, address) = (home.identity().ok()?.public(), address_in(&home, role)?);
+            let landmark = home.config().map(|config: alibi_relay::Config| config.listen);
+            let address =
+                landmark.or_else(|_| home.config().map(|config: alibi_endpoint::Config| config.listen)).ok()?;
+            let old = home.identity().ok()?.public();
             roster.get(&old).is_none().then(|| format!("{old} for the one that was at {address}"))
         };
         let others = Vec::from_iter(self.retired()?.into_iter().filter_map(revoked));
         ensure!(
             others.is_empty(),
             BadInput(format!(
-                "a revoked anchor may have been called {who:?} too, so give a key: {key:?} for the present one, or {}",
+                "a revoked anchor may have been called {who:?} too, so give a key: {key:?} for the one that the directory lists, or {}",
                 others.join(", or ")
             ))
         );

@@ -56,7 +56,12 @@ fn a_disowning_takes_no_name_that_a_revoked_anchor_may_have_had() {
     network.say(&network.landmark("tower", 7301)).ok();
     network.say("admin disown tower --from 2020-01-01").fails(2, &old.to_string());
     let new = network.key_in(network.home_of("relay-7301"));
-    for who in ["paris".into(), format!("{new:.12}"), old.to_string()] {
+    network.say(&format!("admin disown {new:.12} --from 2020-01-01")).ok();
+    // Neither that of one which is disowned already, nor that of another kind.
+    for name in ["tower", "paris"] {
+        network.say(&format!("admin disown {name} --from 2021-01-01")).fails(2, &old.to_string());
+    }
+    for who in [&old.to_string(), "paris"] {
         network.say(&format!("admin disown {who} --from 2020-01-01")).ok();
     }
 }
