@@ -11,7 +11,7 @@
 So a bookmark can now grow old in ordinary use. One whose loss was on record would then have failed sound days too, once the shard had joined their spans.
 A span that is recorded as lost now stands for those before it, as one that the shard has does.
 
-**Tests.** `the_loss_that_only_a_revoked_bureau_knows_of_fails_audits` and `a_revoked_bureaus_bookmark_fails_no_sound_audit_after_a_prune_and_a_restore`, in `cli/tests/restore/hearing.rs`.
+**Tests.** `the_loss_that_only_a_revoked_bureau_knows_of_fails_audits` and `a_revoked_bureaus_bookmark_shows_no_loss_in_a_sound_shard_even_after_a_prune`, in `cli/tests/restore/hearing.rs`.
 `a_bookmark_whose_loss_is_on_record_fails_no_more_days_as_it_ages`, in the log crate.
 
 **Cost.** A bureau that runs after its revocation leaves a bookmark of each shard for good, or up to 256 if it is hostile. Each audit of those days compares them, which may read the archive.

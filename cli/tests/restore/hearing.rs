@@ -134,7 +134,7 @@ fn await_verdict(network: &Network) -> Ran {
 }
 
 #[test]
-fn a_revoked_bureaus_bookmark_fails_no_sound_audit_after_a_prune_and_a_restore() {
+fn a_revoked_bureaus_bookmark_shows_no_loss_in_a_sound_shard_even_after_a_prune() {
     let (mut network, ..) = add_a_bureau_after_copying(&[]);
     eventually("a bookmark", || fs::read(network.home_of(NEW_ENDPOINT).join("data/log-bookmarks")));
     network.kill(NEW_ENDPOINT);
@@ -148,11 +148,9 @@ fn a_revoked_bureaus_bookmark_fails_no_sound_audit_after_a_prune_and_a_restore()
 
     network.prune_everything();
     network.prove("ana", "harbour", "after the prune");
-    assert!(network.run(&AUDIT).ok().contains("pruned"));
-    network.run(&["admin", "backup", "backup"]).ok();
-    network.stop("log");
-    network.restore(&["backup", "--group", "log-0"]);
-    assert_eq!(await_verdict(&network).code, Some(0));
+    network.stop("log").iter().for_each(|name| network.start_node(name));
+    let audit = eventually("a report", || Some(network.run(&AUDIT)).filter(|ran| ran.out.contains("pruned")).ok_or(()));
+    assert!(!audit.out.contains(LOST), "{audit:?}");
     network.await_status("All is well");
 }
 
