@@ -141,7 +141,7 @@ fn a_pipe_into_post_is_never_dropped_and_a_scripts_own_input_is_left_alone() {
     assert!(!network.path("ana/outbox").exists());
     shell(&format!("{piped} -m -; }}")).ok();
     shell("true | POST").ok();
-    let looped = shell("printf '1\\n2\\n3\\n' | while read -r line; do id=$(POST) && echo $line; done");
+    let looped = shell("printf '1\\n2\\n3\\n' | while read -r line; do id=$(POST -m caption) && echo $line; done");
     assert!(looped.err.contains("Standard input is not sent"), "{looped:?}");
     assert_eq!(looped.ok(), "1\n2\n3\n");
     let (pipe, _silent_writer) = std::io::pipe().unwrap();

@@ -13,3 +13,5 @@
 **Cost.** If instances share that inbox, each answers for those items, so their loss must be accepted at each. It waits while the endpoint has a gap in its marks.
 
 **Options.** A note of adoption in every upgraded inbox would be missed after each restore of a backup from before the upgrade.
+
+The independent test of this fix found that 17,000 adopted items pushed the other inbox's marks out of the directory, so that its loss with the roll went untold. Any busy inbox could do that to a quiet one. An endpoint with several inboxes now needs its whole sum, from the roll or else from the stores, and otherwise reports `items_unknown`: `one_inboxs_newest_items_hide_no_loss_of_anothers_when_the_roll_is_lost`. That can be a false alarm, if it has over 16,384 items and has lost its roll beside three or more that no instance names.

@@ -6,9 +6,9 @@
 
 **Cause.** A reply went only to the bureau whose copy of the item was opened first.
 
-**Fix.** It must also be stored at the bureau of the item's latest delivery in the log. Each fetch also stores it at any bureau that has the item, which covers a move after the reply, and a delivery that the log lacks.
+**Fix.** It must also be stored at the bureau of the item's latest delivery in each shard. At first only one shard's counted, and the independent test of this fix lost replies so. Each fetch also stores it at any bureau that has the item, which covers a move after the reply, and a delivery that the log lacks.
 
-**Test.** `a_reply_follows_an_item_that_she_has_moved_to_another_bureau`.
+**Tests.** `a_reply_follows_an_item_that_she_has_moved_to_another_bureau` and `a_desk_keeps_for_its_replies_the_bureau_of_an_items_delivery_in_each_shard`.
 
 **Cost.** Such a reply exits 1 while either bureau is down, unless the editor names one. After a move that no fetch has seen, it reaches her only with the next fetch.
 

@@ -50,6 +50,9 @@ pub struct Memory {
     delivering: BTreeMap<ItemMark, BTreeSet<SessionId>>,
     /// The latest delivery of each item of her stories.
     pub delivered: BTreeMap<ItemId, Delivery>,
+    /// The bureau of its latest in each shard. Nothing says which of those came last.
+    #[serde(default)]
+    last_bureaus: BTreeMap<ItemId, BTreeMap<u16, String>>,
     /// Sound parcels that are sealed only to others.
     pub others: BTreeSet<UploadId>,
     /// The items that the last fetch failed for.
@@ -125,14 +128,22 @@ impl Memory {
             self.read.insert(shard, kept.unwrap_or((epoch, 0, None)));
         }
         let filter = &Filter { stories: stories.map(|given| given.iter().cloned().collect()), ..Filter::default() };
-        let learned = &std::sync::Mutex::new((&mut self.delivered, &mut self.attempts, &mut self.delivering));
+        let learned = &std::sync::Mutex::new((
+            &mut self.delivered,
+            &mut self.last_bureaus,
+            &mut self.attempts,
+            &mut self.delivering,
+        ));
         let reads = self.read.range_mut(shards.numbers()).map(|(shard, (_, from, seen))| async move {
             loop {
                 let ask = ReadDeliveries { filter: filter.clone(), from: *from, seen: *seen };
                 let found = shards.read(*shard, &ask).await?;
                 let by_id = found.deliveries.into_iter().map(|it| (ItemId::new(&it.sender, it.item), it));
-                let (delivered, attempts, delivering) = &mut *learned.lock().expect("nothing panics");
-                delivered.extend(by_id);
+                let (delivered, last_bureaus, attempts, delivering) = &mut *learned.lock().expect("nothing panics");
+                for (id, delivery) in by_id {
+                    last_bureaus.entry(id).or_default().insert(*shard, delivery.bureau.clone());
+                    delivered.insert(id, delivery);
+                }
                 for ((item, session), day) in found.attempts {
                     attempts.entry(item).or_default().insert(session, day);
                 }
@@ -150,9 +161,10 @@ impl Memory {
 }
 
 impl Desk {
-    /// The bureau of each item's latest delivery, as the last fetch read it. If that is forgotten, the next reads it again.
-    pub(crate) fn last_bureaus(&self) -> BTreeMap<ItemId, String> {
-        Memory::of(self).unwrap_or_default().delivered.into_iter().map(|(id, it)| (id, it.bureau)).collect()
+    /// Where each item may have gone last, as the last fetch read it. If that is forgotten, the next reads it again.
+    pub(crate) fn last_bureaus(&self) -> BTreeMap<ItemId, Vec<String>> {
+        let by_shard = Memory::of(self).unwrap_or_default().last_bureaus;
+        by_shard.into_iter().map(|(id, bureaus)| (id, bureaus.into_values().collect())).collect()
     }
 
     /// Has later fetches no longer fail for an item that is missing or does not open. It is still fetched if it can be.

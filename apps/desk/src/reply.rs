@@ -83,7 +83,7 @@ impl Desk {
         let ((kept, parcel), mut stored_at, mut failure) = (spawn_blocking(seal).await??, None, None);
         let due = match bureaus.iter().find(|it| Some(&*it.name) == bureau) {
             Some(named) => vec![named],
-            None => due_at(self.last_bureaus().get(&id).into_iter().chain([&item.bureau]), &bureaus).await,
+            None => due_at(self.last_bureaus().get(&id).into_iter().flatten().chain([&item.bureau]), &bureaus).await,
         };
         for bureau in due {
             match bureau.put(&item.story, kept.label(), Some(&parcel)).await {
@@ -155,7 +155,8 @@ impl Desk {
             let items = BTreeSet::from_iter(held.iter().filter(|it| it.kind == Kind::Item).map(|it| it.id));
             for (kept, item) in &replies {
                 let confirmed_at = kept.confirmed_at();
-                let names = confirmed_at.iter().chain(last_bureaus.get(&item.id)).chain([&item.bureau]);
+                let names =
+                    confirmed_at.iter().chain(last_bureaus.get(&item.id).into_iter().flatten()).chain([&item.bureau]);
                 let is_due = items.contains(&item.id)
                     || due_at(names, &connection.bureaus).await.iter().any(|it| it.name == bureau.name);
                 let renewed = if held.contains(&kept.label()) {

@@ -133,7 +133,9 @@ impl Task {
                 let items_are = counted_as(lost.names.len(), "item is", "items are");
                 let found = match (lost.names.len(), lost.may_be_more) {
                     (0, false) => None,
-                    (0, true) => Some("items may be lost, but their names went with the directory's disks".into()),
+                    (0, true) => {
+                        Some("items may be lost, but neither the roll nor the directory has their names".into())
+                    }
                     (_, false) => Some(format!("{items_are} lost")),
                     (_, true) => Some(format!("at least {items_are} lost, and this list may not be whole")),
                 };

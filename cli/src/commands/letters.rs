@@ -24,10 +24,10 @@ pub fn gather(message: Option<&str>, paths: &[PathBuf], home: &Home) -> Result<S
     } else {
         match strays::input_beside(paths, Pipes::Own).map_err(BadInput::new)? {
             Unread::Something => return Err(BadInput::new(UNREAD)),
-            Unread::Perhaps if message.is_none() => {
-                eprintln!("Standard input is not sent; `--message -` would send it.")
+            Unread::Perhaps => {
+                eprintln!("Standard input is not sent; give - as the message to send it.")
             }
-            Unread::Perhaps | Unread::Nothing => {}
+            Unread::Nothing => {}
         }
     }
     Sources::gather(bytes, paths, home)

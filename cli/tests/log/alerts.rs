@@ -209,16 +209,32 @@ async fn a_desk_learns_of_a_delivery_that_a_shard_saved_behind_its_place_after_g
     let mut room = Newsroom::start().await;
     let fetch = |room: &Newsroom| room.alibi("desk fetch --home editor --out items", 1);
     let mut id = None;
-    let next = async |room: &Newsroom, ana: Identity| {
-        let (item, plain) = (ItemTag([7; 16]), room.session(ana.clone(), 0, "harbour", never(&["RU"])));
-        id = Some(alibi_protocol::mail::ItemId::new(&ana.public(), item));
-        let Context { session, policy, hops, .. } = Context::clone(plain.context());
-        let sender =
-            Reporter::new(ana, Session { item: Some(item), ..session }, policy, hops, &room.endpoint.1).unwrap();
-        room.save(&sender.open()).await;
-        room.save(&Signed { run: Run::delivery(&sender.identity, sender.context().hash()), ..sender.open() }).await;
-    };
+    let next = async |room: &Newsroom, ana: Identity| id = Some(deliver(room, ana, 0).await);
     room.go_back_behind(async |room| _ = fetch(room), next).await;
     fetch(&room);
     assert_says(&room.file("editor/data/desk/memory.json"), &id.unwrap().to_string());
+}
+
+/// Has this shard save her word that the present endpoint has her one item. Returns the item's id.
+async fn deliver(room: &Newsroom, ana: Identity, shard: u16) -> alibi_protocol::mail::ItemId {
+    let (item, plain) = (ItemTag([7; 16]), room.session(ana.clone(), shard, "harbour", never(&["RU"])));
+    let Context { session, policy, hops, .. } = Context::clone(plain.context());
+    let sender = Reporter::new(ana, Session { item: Some(item), ..session }, policy, hops, &room.endpoint.1).unwrap();
+    room.save(&sender.open()).await;
+    room.save(&Signed { run: Run::delivery(&sender.identity, sender.context().hash()), ..sender.open() }).await;
+    alibi_protocol::mail::ItemId::new(&sender.identity.public(), item)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_desk_keeps_for_its_replies_the_bureau_of_an_items_delivery_in_each_shard() {
+    let mut room = Newsroom::start().await;
+    room.rig.add_shard(1).await.unwrap();
+    let ana = room.reporter("harbour", never(&["RU"])).await.identity;
+    let id = deliver(&room, ana.clone(), 1).await;
+    room.endpoint = room.rig.add_anchors(&[(Some("lyon"), point(PARIS))]).await.unwrap().remove(0);
+    room.submitter = room.rig.submitter(&room.endpoint.0).await.unwrap();
+    deliver(&room, ana, 0).await;
+    room.alibi("desk fetch --home editor --out items", 1);
+    let memory: Value = serde_json::from_str(&room.file("editor/data/desk/memory.json")).unwrap();
+    assert_eq!(memory["last_bureaus"][id.to_string()], serde_json::json!({ "0": "lyon", "1": "paris" }));
 }

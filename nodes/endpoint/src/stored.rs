@@ -193,10 +193,16 @@ impl Stored {
         }
     }
 
+    /// But for a gap, the directory lacks only old marks, and stores that have the newest items have not gone back.
+    /// With several inboxes, though, the newest may all be another's.
+    fn needs_every_mark(&self, held: &Account) -> bool {
+        held.has_gap || self.inboxes.len() > 1
+    }
+
     /// What the directory and the roll hold. The stores fill a gap that the roll cannot, if their items make up the sum.
     async fn gather(&self) -> io::Result<(Account, Vec<Name>, Vec<Mark>)> {
         let (held, mut names, mut marks) = catch_up(&*self.off_site.keeper, self.roll.clone()).await?;
-        if held.has_gap && held.sum.is_some() && held.rest_in(&marks).is_none() {
+        if self.needs_every_mark(&held) && held.sum.is_some() && held.rest_in(&marks).is_none() {
             let (mut found, _) = self.unrolled(&names).await?;
             let without = |others: BTreeSet<Mark>| {
                 let own = found.iter().map(Name::mark).filter(|mark| !others.contains(mark));
@@ -246,9 +252,9 @@ impl Stored {
 
     /// Calls these names, and puts on the roll what the stores have that belongs there. That is the notes of adoption, the
     /// items that are back after an acceptance, and all that a service had before it was listed as an inbox.
-    async fn ask_and_adopt(self: &Arc<Self>, names: &BTreeSet<Name>, held: &Account) -> io::Result<Vec<Attendance>> {
-        // The one called `inbox` needs no listing. While there is a gap, the sum may have an item that the roll lacks.
-        let mut unmet = Vec::from_iter(self.inboxes.keys().filter(|name| *name != INBOX && !held.has_gap).cloned());
+    async fn ask_and_adopt(self: &Arc<Self>, names: &BTreeSet<Name>, is_whole: bool) -> io::Result<Vec<Attendance>> {
+        // The one called `inbox` needs no listing. Unless the roll is whole, the sum may have an item that it lacks.
+        let mut unmet = Vec::from_iter(self.inboxes.keys().filter(|name| *name != INBOX && is_whole).cloned());
         let roll = self.roll.clone();
         let read = move || {
             unmet.retain(|service| !roll.has_met(service));
@@ -277,7 +283,8 @@ impl Stored {
         }
         let (held, names, marks) = self.gather().await?;
         let names = BTreeSet::from_iter(names);
-        let answers = self.ask_and_adopt(&names, &held).await?;
+        let rest = held.rest_in(&marks);
+        let answers = self.ask_and_adopt(&names, rest.is_some() && !held.has_gap).await?;
         let mut unwhole = Vec::new();
         for (service, answer) in self.inboxes.keys().zip(&answers) {
             let stores = (1..).zip(&answer.stores).filter(|(_, condition)| **condition != Condition::Whole);
@@ -287,10 +294,9 @@ impl Stored {
         // The roll does not say which inbox has an item. One that it lacks is named only by an inbox that had it.
         let is_lost = |name: &&Name| !names.contains(name) || answers.iter().all(|it| it.missing.contains(name));
         let missing = BTreeSet::from_iter(answers.iter().flat_map(|answer| &answer.missing).filter(is_lost).cloned());
-        let (unfound, rest) = (missing.iter().map(Name::mark).collect(), held.rest_in(&marks));
+        let unfound = missing.iter().map(Name::mark).collect();
         self.off_site.tidy(&held, rest.as_deref(), &unfound).await?;
-        // But for a gap, the directory lacks only old marks, and stores that have the newest items have not gone back.
-        let may_be_more = (rest.is_none() || is_cut) && (held.has_gap || !missing.is_empty());
+        let may_be_more = (rest.is_none() || is_cut) && (self.needs_every_mark(&held) || !missing.is_empty());
         Ok(Called { lost: Lost { names: missing, may_be_more }, unwhole })
     }
 }
@@ -471,6 +477,24 @@ mod tests {
             assert!(gap.stored.clone().find().await.may_be_more);
         }
         assert_eq!(gap.stored.roll.read().unwrap().len(), 1);
+    }
+
+    #[tokio::test]
+    async fn one_inboxs_newest_items_hide_no_loss_of_anothers_when_the_roll_is_lost() {
+        for lost in [&[][..], &[[2; 8]]] {
+            let (gap, folder) = (Gap::new(&[], lost).await, tempfile::tempdir().unwrap());
+            gap.directory.0.0.lock().as_mut().unwrap().has_gap = false;
+            let (store, any) = (Store::open(&folder.path().join("inbox")).unwrap(), (Ipv4Addr::LOCALHOST, 0).into());
+            let (emptied, serving) = alibi_inbox::serve(store, any, Guests::default()).unwrap();
+            tokio::spawn(serving);
+            let annex = &gap.stored.inboxes["inbox"];
+            let services =
+                format!("inbox.address = '{emptied}'\nannex = {{ address = '{annex}', protocol = 'inbox' }}");
+            let stored = Stored::new(folder.path(), &toml::from_str(&services).unwrap(), gap.directory.clone());
+            assert_eq!(stored.lost(false).await.unwrap().may_be_more, !lost.is_empty());
+            stored.lost(true).await.unwrap();
+            assert!(!stored.lost(false).await.unwrap().may_be_more);
+        }
     }
 
     /// Whether sound stores close a gap, if their first so many items are not in the endpoint's sum. Another instance
