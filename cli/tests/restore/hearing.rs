@@ -1,8 +1,9 @@
 //! Whoever has seen more than the old disks hold is heard, and an audit names those whom it could not ask.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use crate::common::stalls::was_delayed_since;
 use crate::common::{Network, PLACE, Ran, WITNESS, echo_service, eventually};
 use crate::losing::LOST;
 use crate::replaced::AUDIT;
@@ -253,10 +254,18 @@ async fn an_editor_whose_witnesses_were_all_replaced_does_not_wait_them_out() {
             find(&present).await.unwrap();
         }
     };
+    let mut began = Instant::now();
     tokio::select! {
         found = find(&first) => drop(found.unwrap()),
         () = limit => panic!("she still waits"),
         () = tokio::time::sleep(Duration::from_secs(120)) => panic!("neither has found the log"),
+    }
+    // That limit stretches with a fault that slows every editor. A stall excuses one try, but never all.
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while began.elapsed() >= Duration::from_secs(10) {
+        assert!(was_delayed_since(began) && Instant::now() < deadline, "she has waited {:?}", began.elapsed());
+        began = Instant::now();
+        tokio::time::timeout_at(deadline.into(), find(&first)).await.expect("she still waits").unwrap();
     }
 }
 

@@ -611,9 +611,10 @@ async fn another_historys_segments_are_pruned_by_their_days_unless_its_clock_was
     .await;
 }
 
-/// The pruning names the leaves under which they were saved again.
-#[tokio::test]
-async fn receipts_that_were_saved_again_and_pruned_stay_away_from_a_copy_with_their_first_leaves() {
+/// Whether a copy with the first leaves of some receipts keeps them, after they were saved again and pruned.
+///
+/// The pruning names only their second leaves.
+async fn keeps_what_was_saved_again_and_pruned(folder_has_the_prune: bool) -> bool {
     let days = [(1, 1), (9, 9)];
     let (mut copy, mut lost, mut shard) =
         (log_of_days(&days).await, log_of_days(&days).await, log_of_days(&[(3, 3), (4, 4)]).await);
@@ -623,11 +624,23 @@ async fn receipts_that_were_saved_again_and_pruned_stay_away_from_a_copy_with_th
         restore_beside(&mut shard, &lost, &stores, Vec::new());
         assert_eq!(stores.days_in(&shard), [3, 4, 1]);
         let prunes = stores.prune_in(1, &mut shard, Day(2));
+        let prunes = if folder_has_the_prune { prunes } else { Prunes::default() };
         shard.apply(begin()).unwrap();
         restore_after(&prunes, &mut copy, &shard, &stores, shard.spans());
         stores.days_in(&copy)
     });
-    assert!(!left.contains(&1));
+    left.contains(&1)
+}
+
+#[tokio::test]
+async fn receipts_that_were_saved_again_and_pruned_stay_away_from_a_copy_with_their_first_leaves() {
+    assert!(!keeps_what_was_saved_again_and_pruned(true).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_receipts_that_were_saved_again_stay_away_after_a_prune_that_the_folder_lacks() {
+    assert!(!keeps_what_was_saved_again_and_pruned(false).await, "a known issue");
 }
 
 /// A shard that has an archive, and has lost all that the stores have.
@@ -712,6 +725,41 @@ async fn known_issue_under_a_hold_a_copy_misses_no_dropped_segment_that_was_swep
         restore_after(&prunes, &mut copy, &shard, &stores, Vec::new());
     });
     assert_eq!(copy.oldest(), Some(Day(9)), "a known issue");
+}
+
+/// The days of a pruned story after a second restore, if a lost history had a held story in the same segment.
+async fn pruned_days_beside(held: Filter, copy_has_it: bool) -> Vec<u16> {
+    let days = [(2, 1), (1, 1), (9, 9)];
+    let (mut lost, mut shard) = (log_of_days(&days).await, log_of_days(&[(3, 3), (4, 4), (4, 4)]).await);
+    let (mut copy, stores) = (log_of_days(if copy_has_it { &days } else { &[] }).await, Stores::given_to(&mut lost));
+    aside(|| {
+        stores.take_all(&mut lost);
+        restore_beside(&mut shard, &lost, &stores, Vec::new());
+        assert_eq!(stores.days_in(&shard), [3, 4, 4, 1, 1]);
+        let prunes = stores.prune_in(1, &mut shard, Day(2));
+        assert_eq!(stores.days_in(&shard), [3, 4, 4]);
+        hold(&mut shard, "case", 1, Some(held));
+        shard.apply(begin()).unwrap();
+        restore_after(&prunes, &mut copy, &shard, &stores, Vec::new());
+        read_in(stores.view(&copy), &story(2), copy.tree()).iter().map(|(.., record)| record.day.0).collect()
+    })
+}
+
+#[tokio::test]
+async fn a_pruned_story_stays_away_from_a_second_restore_beside_one_that_is_not_held() {
+    assert_eq!([pruned_days_beside(story(3), true).await, pruned_days_beside(story(3), false).await], [[0; 0]; 2]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_a_pruned_story_stays_away_although_the_copy_has_it_beside_a_held_one() {
+    assert!(pruned_days_beside(story(1), true).await.is_empty(), "a known issue");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_a_pruned_story_stays_away_although_the_archive_has_it_beside_a_held_one() {
+    assert!(pruned_days_beside(Filter { from: Some(Day(1)), ..story(1) }, false).await.is_empty(), "a known issue");
 }
 
 /// It may have the rest of a session that the hold takes.
