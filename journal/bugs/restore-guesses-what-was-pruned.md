@@ -19,7 +19,7 @@
 
 The guess remains for a prune that was cut short, or given by 0.7.0 or from another folder.
 
-**Test.** In `nodes/log/src/machine/tests/archiving.rs`: `a_copy_from_before_a_prune_is_given_the_held_strays_of_its_days` and the ten after it. The last three are expected to fail.
+**Test.** In `nodes/log/src/machine/tests/archiving.rs`: `a_copy_from_before_a_prune_is_given_the_held_strays_of_its_days` and those after it, of which each `known_issue_` is expected to fail.
 On the real programs, `a_prune_after_one_restore_is_carried_out_on_the_copy_of_the_next`.
 
 Random runs of restores, holds and prunes found two faults in the first version. It left out strays that were held at the prune and released since, and took a held stray back whole.
@@ -28,6 +28,7 @@ Random runs of restores, holds and prunes found two faults in the first version.
 
 **Still open.**
 
+- Where the guess remains, a copy keeps receipts that were saved again under other leaves, and pruned there.
 - Under a hold, a copy keeps a dropped segment that cannot be read, or that was held at the prune. If the stores were swept of it, `status` says `archive_lost`. Deleting it could lose a held receipt when a store returns.
 - A segment of the copy stays whole if a hold takes any of its sessions, on whatever day. So does one in the stores, under a hold with dates. Pruned receipts can come back with it. Its sessions may go on in a segment that is lost, so nothing shows that the hold has no need of it.
 - A third history's days can wait behind the second's. No segment says its epoch, so they look like days of a clock that was set back, which a prune must keep.

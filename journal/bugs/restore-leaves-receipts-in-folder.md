@@ -10,7 +10,7 @@
 A replica holds a lock on its folder, so one that runs there keeps it. `restore` names each `data.old-N`.
 A prune deletes one of those if [a restore from it](restore-guesses-what-was-pruned.md) would keep no receipt.
 
-**Test.** `the_operators_folder_shows_no_receipt_once_a_restored_shard_runs_on_its_hosts`, and `a_prune_deletes_a_restores_copies_but_none_that_a_replica_runs_from_or_that_was_set_aside`. Also the two that call `shows_after_a_prune`, of which one is expected to fail.
+**Test.** `the_operators_folder_shows_no_receipt_once_a_restored_shard_runs_on_its_hosts`, and `a_prune_deletes_a_restores_copies_but_none_that_a_replica_runs_from_or_that_was_set_aside`. Also the three that call `shows_after_a_prune`, of which two are expected to fail.
 
 **Cost.** Each prune reads every `data.old-N`. A copy of her folder from between the restore and the shard's start has the receipts too.
 

@@ -110,6 +110,17 @@ fn a_restore_takes_no_shard_while_this_machine_is_cut_off_from_the_directory_too
     network.run(&RESTORE_SHARD).fails(2, "log-0 is left alone: this machine cannot reach all of it");
 }
 
+/// A try in which the shard holds an election is rightly refused, so there are several.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_restore_takes_no_idle_shard_that_works_while_no_bureau_can_try_it() {
+    let (mut network, _switch) = out_of_her_reach();
+    network.kill(ENDPOINT);
+    for _ in 0..6 {
+        assert_ne!(network.run(&RESTORE_SHARD).code, Some(0), "a known issue: the shard is replaced");
+    }
+}
+
 #[test]
 fn an_anchor_that_missed_what_old_disks_lack_returns_after_the_restore() {
     let (mut network, switch) = switch::start();

@@ -231,6 +231,22 @@ fn an_audit_and_its_bundle_name_a_bureau_that_was_not_heard() {
     assert!(network.run(&["verify", "bundle", "--network", "eve/network.toml"]).ok().contains(&unheard));
 }
 
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_audit_names_a_revoked_bureau_that_was_not_heard() {
+    let (mut network, ..) = add_a_bureau_after_copying(&[]);
+    let unheard = "whether bureau \"new\" knows of a loss";
+    network.kill(NEW_ENDPOINT);
+    let names_it = |network: &Network| network.run(&AUDIT).out.contains(unheard);
+    eventually("an audit names it", || names_it(&network).then_some(()).ok_or(()));
+    network.run(&["admin", "revoke", "new"]).ok();
+    // The shard may take a while to hear of that.
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while Instant::now() < deadline {
+        assert!(names_it(&network), "a known issue");
+    }
+}
+
 #[tokio::test]
 async fn an_editor_whose_witnesses_were_all_replaced_does_not_wait_them_out() {
     let mut network = Network::start();

@@ -172,4 +172,13 @@ mod tests {
         assert_eq!(answer(0, &bookmarks), bare);
         assert_eq!(state.deposits.for_audit(0, 1).len(), 40);
     }
+
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_the_register_gives_a_restore_every_bookmark_that_no_shard_has_answered_for() {
+        let (key, (mut state, _folder)) = (Identity::generate(), crate::state::tests::blank());
+        (0..40).for_each(|byte| state.deposits.keep(deposit(0, &[byte; 4000], &key).left_by(ENDPOINT)));
+        let (_, carried) = crate::head::Head::decode(&state.head()).unwrap();
+        assert_eq!(carried.len(), state.deposits.unanswered().count(), "a known issue");
+    }
 }
