@@ -119,9 +119,9 @@ fn a_later_attempt_reopens_a_certificate() {
 
 const NOTES: [&str; 3] = ["site/a/attempts", "site/b/attempts", "site/c/attempts"];
 
-/// An item whose first attempt the log and the witnesses have lost, and its facts once the rest has its receipts.
+/// An item whose first attempt the log and the witnesses have lost, and its facts once its attempts are as wanted.
 /// These folders are lost too.
-fn resumed_after_a_loss(lost: &[&str]) -> (Newsroom, String, Value) {
+fn resumed_after_a_loss(lost: &[&str], is_wanted: fn(&Value) -> bool) -> (Newsroom, String, Value) {
     let mut room = Newsroom::start();
     let listed = room.move_inbox();
     let gate = Gate::start(&listed, room.inbox.clone());
@@ -136,9 +136,12 @@ fn resumed_after_a_loss(lost: &[&str]) -> (Newsroom, String, Value) {
 
     gate.open();
     room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"].is_object());
-    // One attempt has no count: the lost one, or else the one that found its bytes.
-    let facts = facts_once(&room, |attempts| attempts["unclosed"].as_u64() <= Some(1));
+    let facts = facts_once(&room, is_wanted);
     (room, item, facts)
+}
+
+fn only_the_lost_are_unclosed(attempts: &Value) -> bool {
+    attempts["unclosed"] == attempts["lost"]
 }
 
 fn await_notes(room: &Newsroom) {
@@ -198,7 +201,7 @@ fn offered_again_as_released(bytes: usize, lost: &[&str]) -> (Newsroom, String, 
         upload.send(&line, |_| {}).await.unwrap();
         line.close(Duration::from_secs(60)).await.1.unwrap();
     });
-    let facts = facts_once(&room, |attempts| attempts["unclosed"] == attempts["lost"]);
+    let facts = facts_once(&room, only_the_lost_are_unclosed);
     (room, item, facts)
 }
 
@@ -228,7 +231,7 @@ fn known_issue_an_item_that_is_sealed_anew_is_not_proved_if_no_inbox_noted_its_l
     lose_every_attempt(&mut room, &[&NOTES[..], &["ana/uploads"]].concat());
     fs::write(entry, waiting).unwrap();
     room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"].is_object());
-    let facts = facts_once(&room, |attempts| attempts["unclosed"] == attempts["lost"]);
+    let facts = facts_once(&room, only_the_lost_are_unclosed);
     assert!(facts["content"] != "proved", "a known issue");
 }
 
@@ -273,19 +276,25 @@ fn an_item_that_the_inbox_had_is_proved_if_only_her_home_has_forgotten_who_broug
 /// An inbox of 0.7.0 took no notes.
 #[test]
 fn an_item_is_not_proved_if_no_inbox_noted_the_attempt_that_all_others_have_forgotten() {
-    let facts = resumed_after_a_loss(&[&NOTES[..], &["ana/uploads"]].concat()).2;
-    assert!(facts["content"] != "proved", "{facts}");
+    // The attempt that found the bytes gives no count.
+    let is_withheld = |attempts: &Value| attempts["lost"] == 0 && attempts["unclosed"] == 1;
+    let (room, _, first) = resumed_after_a_loss(&[&NOTES[..], &["ana/uploads"]].concat(), is_withheld);
+    // Her next command would bring one that was only late.
+    room.run_until("doctor --home ana", |ran| ran.code == Some(0));
+    for facts in [first, facts_once(&room, |_| true)] {
+        assert!(facts["content"] != "proved" && is_withheld(&facts["attempts"]), "{facts}");
+    }
 }
 
 #[test]
 fn an_item_is_not_proved_if_her_home_has_forgotten_its_first_attempt_too() {
-    let facts = resumed_after_a_loss(&["ana/uploads"]).2;
+    let facts = resumed_after_a_loss(&["ana/uploads"], only_the_lost_are_unclosed).2;
     assert!(facts["content"] == "not_known" && facts["attempts"]["lost"] == 1, "{facts}");
 }
 
 #[test]
 fn an_item_is_not_proved_if_the_log_and_the_witnesses_have_forgotten_the_attempt_that_began_it() {
-    let (room, item, facts) = resumed_after_a_loss(&NOTES);
+    let (room, item, facts) = resumed_after_a_loss(&NOTES, only_the_lost_are_unclosed);
     assert!(facts["content"] == "not_known" && facts["attempts"]["lost"] == 1, "{facts}");
     room.run(&format!("verify edna-items/{item}/certificate.json --network edna/network.toml")).fails(1, "NOT KNOWN");
 }

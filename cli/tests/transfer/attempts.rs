@@ -312,6 +312,7 @@ fn attempts_under_two_spellings(second: &str) -> [u64; 4] {
         upload.send(&line, |_| {}).await.unwrap();
         let earlier = upload.other_attempts(&line).await.unwrap();
         line.close(Duration::from_secs(60)).await.1.unwrap();
+        assert_eq!(earlier.lost, 0, "only the inbox's note or her home named it: {earlier:?}");
         earlier.sessions
     };
     let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -344,7 +345,8 @@ fn an_attempt_counts_although_her_home_the_log_and_the_witness_have_all_lost_it(
 
     restore_log(network);
     blank_witness(network);
-    assert_eq!(send(network, "old", "note", &[]).1["earlier"]["sessions"], 1);
+    let earlier = has_a_gap(send(network, "old", "note", &[]));
+    assert!(earlier["sessions"] == 1 && earlier["lost"] == 1, "{earlier}");
 }
 
 #[test]
