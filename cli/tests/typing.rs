@@ -147,3 +147,28 @@ fn a_pipe_into_post_is_never_dropped_and_a_scripts_own_input_is_left_alone() {
     let (pipe, _silent_writer) = std::io::pipe().unwrap();
     Ran::from(network.command(&Vec::from_iter(post.split(' '))).stdin(pipe).output().unwrap()).ok();
 }
+
+/// Whether `post` refuses a message that this wrapper is given on a pipe, at once or once `post` has spoken.
+fn refuses_a_pipe(wrapper: &str, is_late: bool) -> bool {
+    let network = Network::start();
+    network.join("ana");
+    fs::write(network.path("photo"), "a photo").unwrap();
+    let wait = if is_late { "until [ -s said ]; do sleep 0.01; done;" } else { "" };
+    let post = "post --home ana --story harbour --later photo";
+    let script = format!("{{ {wait} echo news; }} | {wrapper} \"$0\" {post} >said 2>&1");
+    let mut shell = std::process::Command::new("sh");
+    let ended = shell.args(["-c", &script, env!("CARGO_BIN_EXE_alibi")]).current_dir(network.path("")).status();
+    !ended.unwrap().success()
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_post_refuses_a_pipe_that_is_slow_to_begin() {
+    assert!(refuses_a_pipe("", true), "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_post_refuses_a_pipe_behind_a_wrapper() {
+    assert!(refuses_a_pipe("timeout 600", false), "a known issue");
+}

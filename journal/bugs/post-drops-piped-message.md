@@ -13,5 +13,6 @@
 **Cost.** A program that gives `post` a pipe, and neither writes to it nor closes it, waits a second. A script that ends by `exec`ing `post`, with its own piped input unread, needs `</dev/null`.
 
 **Limits.** A pipe that is silent for a second passes. So does one behind a wrapper such as `timeout`, `sudo` or `ssh`, or a here-document in `dash`, each of which looks like a loop's. `post` then says that standard input is not sent. At first it said so only if no message was given, which the independent test of this fix found.
+These stay open, as `known_issue_post_refuses_a_pipe_that_is_slow_to_begin` and `known_issue_post_refuses_a_pipe_behind_a_wrapper`.
 
 **Options.** Refusing every pipe that has bytes breaks `ls | while read f; do alibi post "$f"; done`. Reading it as the message would send the rest of that list. Waiting for its end hangs under a program that keeps it open.

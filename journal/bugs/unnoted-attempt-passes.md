@@ -26,9 +26,10 @@ A note that did exist was also left out in four cases:
 `an_item_that_the_inbox_had_is_proved_if_only_her_home_has_forgotten_who_brought_it` shows an honest one.
 
 **Cost.** The story's audit fails for the session with no count. That also befalls an honest item if her home has lost its record, and the next attempt is cut short too. A file whose inbox stays silent for 30 s after storing it has no verdict until the command is run again.
+Both stay open, as `known_issue_an_honest_items_attempts_have_their_counts_…` and `known_issue_a_stored_file_gets_its_verdict_while_its_inbox_is_down`.
 
 **Left.** Receipts hold no sizes, so each round trip explains 32 kB. A lost attempt with no note hides behind known ones that could have carried as much. It also hides if none of its bytes are in the upload at hand, as when the item is sealed anew or the file was removed. A sender on 0.7.0 always gives her count, so only the log's rule covers her.
-The tests that are expected to fail are `known_issue_a_small_item_from_a_sender_on_release_0_7_…`, `known_issue_an_item_that_is_sealed_anew_…` and `known_issue_an_attempt_counts_although_every_memory_of_it_and_its_bytes_are_lost`. The first stands in for 0.7.0 with the library, which gives its count as that release does.
+The tests that are expected to fail are `known_issue_a_small_item_from_a_sender_on_release_0_7_…`, `known_issue_an_item_is_not_proved_if_known_round_trips_…`, `known_issue_an_item_that_is_sealed_anew_…` and `known_issue_an_attempt_counts_although_every_memory_of_it_and_its_bytes_are_lost`. The first stands in for 0.7.0 with the library, which gives its count as that release does.
 
 | Option not built | Why |
 |---|---|

@@ -12,6 +12,7 @@ use alibi_client::transfer::upload::Upload;
 use alibi_client::{Client, Reporter};
 use alibi_records::receipts::tree::TreeHead;
 use base64::prelude::{BASE64_STANDARD, Engine};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
 use serde_json::Value;
 
 use crate::common::gate::{Gate, await_noted};
@@ -235,6 +236,73 @@ fn known_issue_an_item_that_is_sealed_anew_is_not_proved_if_no_inbox_noted_its_l
     assert!(facts["content"] != "proved", "a known issue");
 }
 
+/// Runs `outbox` until the event, and stops it in good order.
+fn cut_short(room: &mut Newsroom, gate: &Gate, event: impl FnOnce(&Newsroom)) {
+    room.network.spawn("outbox", &["outbox", "--home", "ana"]);
+    event(room);
+    room.network.signal("outbox", Signal::TERM);
+    let pid = Pid::from_raw(room.network.pid("outbox").try_into().unwrap()).unwrap();
+    waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).unwrap();
+    room.network.kill("outbox");
+    gate.cut();
+    room.run_until("doctor --home ana", |ran| ran.code == Some(0));
+}
+
+/// Leaves her home with an item to send, and no record of any attempt at it.
+fn forget_sending(room: &Newsroom, item: &str) {
+    let path = room.path(&format!("ana/outbox/{item}/entry.toml"));
+    let mut entry: Value = files::read_toml(&path).unwrap();
+    entry["state"] = serde_json::json!({ "is": "waiting" });
+    files::write_toml(&path, &entry).and_then(|()| fs::remove_dir_all(room.path("ana/uploads"))).unwrap();
+}
+
+/// The log keeps the first attempt, which brought no bytes, and loses the second, which brought them all.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_item_is_not_proved_if_known_round_trips_could_have_carried_what_its_lost_attempt_did() {
+    let mut room = Newsroom::start();
+    let gate = Gate::start(&room.move_inbox(), room.inbox.clone());
+    let item = room.seal("--message news");
+    cut_short(&mut room, &gate, |room| {
+        await_notes(room);
+        crate::common::eventually("an upload has begun", || {
+            crate::files_under(&room.path("site/a/partial")).pop().ok_or(())
+        });
+    });
+    room.run_until("audit --home edna", |ran| {
+        room.run("doctor --home ana");
+        ran.out.contains("Proved") && !ran.out.contains("no closing count")
+    });
+    room.run("admin backup backup").ok();
+    gate.open();
+    room.tend_outbox();
+    // Every store has its note before they are all deleted.
+    let is_noted =
+        |notes: &&str| crate::files_under(&room.path(notes)).iter().filter(|it| it.extension().is_none()).count() > 1;
+    crate::common::eventually("both attempts are noted", || NOTES.iter().all(is_noted).then_some(()).ok_or(()));
+    lose_every_attempt(&mut room, &NOTES);
+    forget_sending(&room, &item);
+    room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"].is_object());
+    assert!(facts_once(&room, only_the_lost_are_unclosed)["content"] != "proved", "a known issue");
+}
+
+/// The second attempt finds bytes that her home cannot explain, and ends before it has asked the log.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_honest_items_attempts_have_their_counts_if_her_home_forgets_one_and_the_next_is_cut_short() {
+    let mut room = Newsroom::start();
+    let gate = Gate::start(&room.move_inbox(), room.inbox.clone());
+    fs::write(room.path("film"), noise(1, 300_000)).unwrap();
+    let item = room.seal("film");
+    cut_short(&mut room, &gate, |_| gate.pass(3));
+    forget_sending(&room, &item);
+    cut_short(&mut room, &gate, |_| gate.pass(1));
+    gate.open();
+    room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"].is_object());
+    let facts = facts_once(&room, |attempts| attempts["unclosed"].as_u64() <= Some(1));
+    assert!(facts["attempts"]["unclosed"] == 0, "a known issue: {facts}");
+}
+
 /// The item's facts from a fetch that finds it with no certificate, and its bureau's inbox down.
 fn facts_without_the_inbox(mut room: Newsroom, item: &str) -> Value {
     fs::remove_file(room.path(&format!("edna-items/{item}/certificate.json"))).unwrap();
@@ -263,11 +331,9 @@ fn known_issue_a_fetched_item_gets_its_certificate_while_its_inbox_is_down() {
 #[test]
 fn an_item_that_the_inbox_had_is_proved_if_only_her_home_has_forgotten_who_brought_it() {
     let room = Newsroom::start();
-    let path = room.path(&format!("ana/outbox/{}/entry.toml", room.seal("--message news")));
+    let item = room.seal("--message news");
     room.tend_outbox();
-    let mut entry: Value = files::read_toml(&path).unwrap();
-    entry["state"] = serde_json::json!({ "is": "waiting" });
-    files::write_toml(&path, &entry).and_then(|()| fs::remove_dir_all(room.path("ana/uploads"))).unwrap();
+    forget_sending(&room, &item);
     room.tend_outbox();
     let facts = facts_once(&room, |attempts| attempts["unclosed"] == 0);
     assert!(facts["content"] == "proved" && facts["attempts"]["sessions"].as_u64() > Some(1), "{facts}");

@@ -386,6 +386,26 @@ fn known_issue_no_store_names_a_session_of_the_logs_once_its_file_is_removed() {
     assert!(!notes.any(|note| receipts.contains(note.file_name().to_str().unwrap())), "a known issue");
 }
 
+/// Stores her `note` in the inbox, by a line that stays open.
+fn store_note(network: &Network, runtime: &tokio::runtime::Runtime) -> (Upload, Line) {
+    let reporter = Reporter::open(Home::new(network.path(REPORTER))).unwrap();
+    let mut profile = reporter.profile(Settings::default(), None).unwrap();
+    let upload = Upload::prepare(&[network.path("note")], &reporter, &mut profile, "inbox".into()).unwrap();
+    let line = Line::new(alibi_client::Client::start(&reporter, profile).unwrap());
+    runtime.block_on(upload.send(&line, |_| {})).unwrap();
+    (upload, line)
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_stored_file_gets_its_verdict_while_its_inbox_is_down() {
+    let (mut bureau, runtime) = (Bureau::start(), tokio::runtime::Runtime::new().unwrap());
+    write_files(&bureau.network, &["note"]);
+    let (upload, line) = store_note(&bureau.network, &runtime);
+    bureau.network.kill("inbox");
+    assert!(runtime.block_on(upload.other_attempts(&line)).is_some_and(|it| !it.is_unanswered), "a known issue");
+}
+
 #[test]
 fn a_files_count_waits_for_the_notes_of_its_own_inbox_and_of_no_other() {
     let [own, other] = [7800, 7801].map(|port| format!("{}:{port}", own_ip()));
@@ -398,12 +418,8 @@ fn a_files_count_waits_for_the_notes_of_its_own_inbox_and_of_no_other() {
     start(&mut network, "other", &other);
     network.join(REPORTER);
     write_files(&network, &["note", "new"]);
-    let (runtime, reporter) =
-        (tokio::runtime::Runtime::new().unwrap(), Reporter::open(Home::new(network.path(REPORTER))).unwrap());
-    let mut profile = reporter.profile(Settings::default(), None).unwrap();
-    let upload = Upload::prepare(&[network.path("note")], &reporter, &mut profile, "inbox".into()).unwrap();
-    let line = Line::new(alibi_client::Client::start(&reporter, profile).unwrap());
-    runtime.block_on(upload.send(&line, |_| {})).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let (upload, line) = store_note(&network, &runtime);
 
     network.kill("inbox");
     let count =
