@@ -349,7 +349,7 @@ fn it_keeps_to_the_real_capacity_of_a_relay_that_claims_far_more() {
     through_an_over_claiming_relay(2);
 }
 
-/// Trains miss the replies that the relay also sends, so the search overshoots by their share.
+/// Trains miss the replies that the relay also sends, and a cut that is undone lets the search double again.
 #[test]
 #[should_panic(expected = "passed the slack")]
 fn known_issue_the_first_search_stays_within_the_slack_at_a_relay_that_claims_far_more() {
