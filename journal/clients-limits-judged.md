@@ -20,7 +20,7 @@ The list of 0.7.0's known failures has rows that need no mend, and rows whose te
 |---|---|
 | An upload through many stalls stops every circuit. | At four stalls a second, 13% to 17% of bytes are Unproved, and a count fades only below 9%. On her last circuits, round trips of one cell or four still used all six up within a minute, on three seeds. At two stalls a second they lasted longer, but carried no more bytes on average. Only a weaker P6 would end it. |
 | A diversion on a mobile link raises no alert. | On seeds 1000 to 1089, six diversions at the bureau were still missed. Nothing was tried beyond [the earlier attempts](shifts.md#the-misses-traced). |
-| One passing queue in 3,000 costs a circuit. | Any number of times can agree by chance. Asking for one more would pass this seed, and make her slower to leave every true detour. Nothing was tried. |
+| One passing queue in 3,000 costs a circuit. | Any number of times can agree by chance. Asking for one more would pass this seed, and make her slower to leave every true detour. [Later attempts](bugs/passing-queue-changes-circuit.md) showed that this seed has another cause. |
 | The proxy cannot reach a service at another instance while it has a connection. | Taking turns would do it, but would stall her open connections for seconds at a time. A refusal is the lesser harm. |
 | Once, a first message to a new bureau was refused as too slow. | It was not reproduced. A busy machine's circuits are truly slow, and a refusal is allowed. |
 

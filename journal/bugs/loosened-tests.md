@@ -15,7 +15,7 @@
 **Cost.** Leaving a detour with no standby takes one more probe, so the allowance begins with one more cell.
 
 **One passing queue in 3,000 still costs a circuit,** where six did. On seed 771 four times in a row lie within 1 ms, which is all that a detour shows. A fifth would make it rarer and never impossible, and would slow every detour's end.
-So the test of those 3,000 seeds allows one, and `known_issue_no_passing_queue_costs_a_circuit` is expected to fail on that seed.
+So the test of those 3,000 seeds allows one, and `known_issue_no_passing_queue_costs_a_circuit` is expected to fail on that seed. It [has since been traced again](passing-queue-changes-circuit.md).
 
 Having the standby wait for one more probe of the circuit in use changed nothing, and was taken out.
 

@@ -22,3 +22,11 @@ go on sending into the dead circuit and to build new ones at fixed times, for ev
 Dropping warnings would cost requests ([warnings.md](../warnings.md)) and hide nothing.
 
 **Tests.** `known_issue_a_hostile_middle_cannot_signal_to_the_endpoint` and `known_issue_an_entry_cannot_tell_that_its_client_is_warned` are expected to fail.
+
+## Tried, and undone
+
+**The exit blanks the places of all earlier stamps.** The 16 bytes are then gone, and so are the landmarks' stamps: 29 other tests of the wire's 77 failed. An exit's orders do not say which relays stamp, and it cannot tell a stamp from a signal.
+Telling it would change the wire, and leave the other ways above. So no fix is possible.
+
+**The exit passes no warning on.** Her entry then sees no cell come. In the simulator's `deaths` at scale 0.02, on seeds 1 to 3, unanswered requests rose from 10, 342 and 35 to 54, 368 and 72.
+The entry would still see her replies stop, as argued above. So no fix is possible without cover traffic on every circuit.

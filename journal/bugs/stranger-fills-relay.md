@@ -22,3 +22,6 @@ through 200 entries end the busy circuits of one honest neighbour.
 
 It was weighed again for 0.7.0, and left. Such a table looks just like one that 1,250 honest relays have filled, and a create's address can be forged. So letting the newcomer in would let forged creates end honest circuits,
 which `a_source_keeps_its_share_however_long_it_is_silent` forbids. A second table for unconfirmed circuits would satisfy both, but would only raise the price to 20,000 addresses.
+
+**Tried, and undone.** A source with no circuit could take one from a source that has exactly its share. That passes the known issue's test. But all of 1,000 creates from forged addresses then ended a live circuit, where 24 do now,
+and `a_source_keeps_its_share_however_long_it_is_silent` failed. No rule for a full table can mend this, since the relay cannot tell the two tables apart. Only a cost or a credential for each circuit could, and that changes the wire.
