@@ -11,4 +11,4 @@ A new store that failed to get the notes was also marked as caught up, and never
 
 **Test.** `a_backup_gets_a_buckets_notes_of_attempts_without_a_request_for_each`, on a real S3 server, and `a_new_store_has_not_caught_up_until_it_has_the_notes`.
 
-**Cost.** None. A new bucket still gets its notes one at a time.
+**Cost.** A new store [waits for every other's notes](new-store-waits-unseen.md). A new bucket still gets its notes one at a time.

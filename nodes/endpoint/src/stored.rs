@@ -333,7 +333,7 @@ fn unknown(why: impl std::fmt::Display) -> StoresFound {
 fn describe((store, condition): &(String, Condition)) -> String {
     match condition {
         Condition::Whole => format!("{store} is whole"),
-        Condition::Lacks(count) => format!("{store} lacks {count} items, until the inbox has refilled it"),
+        Condition::Lacks(count) => format!("{store} lacks {count} items or notes, until the inbox has refilled it"),
         Condition::Unwritable => format!("{store} cannot be written; see the inbox's log"),
         Condition::Unread => format!("{store} cannot be read; see the inbox's log"),
     }

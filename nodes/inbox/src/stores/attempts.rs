@@ -8,6 +8,7 @@ use alibi_protocol::mail::{Attempt, ItemMark, MOST_ATTEMPTS, SessionId};
 
 use super::stock::{Standing, are_enough};
 use super::{KEPT, Member, Stores, Survey, Wait};
+use crate::roll::Condition;
 
 /// Has a folder for each item, with an empty file for each session.
 const ATTEMPTS: &str = "attempts";
@@ -51,6 +52,28 @@ impl Stores {
             }
         }
         outcome
+    }
+
+    /// What the notes show of each store: that its own cannot all be read, or that it is new and lacks some.
+    pub(super) fn conditions_by_attempts(&self, survey: &Survey) -> Vec<Condition> {
+        let listings = self.ask(Wait::READING, |_, store| all_noted(store));
+        let all = BTreeSet::from_iter(listings.iter().flatten().flatten());
+        let condition = |index: usize| match listings[index].as_ref().map(|own| all.len() - own.len()) {
+            Err(error) => {
+                tracing::warn!(store = self.0[index].label, %error, "cannot read a store's notes of attempts");
+                Condition::Unread
+            }
+            Ok(lacking @ 1..) if survey.needs_attempts(index) => Condition::Lacks(lacking as u64),
+            Ok(_) => Condition::Whole,
+        };
+        self.all().map(condition).collect()
+    }
+}
+
+impl Survey {
+    /// Whether a store is to be given the others' notes before it counts.
+    pub(super) fn needs_attempts(&self, index: usize) -> bool {
+        matches!(self.standing(index), Some(Standing::Blank | Standing::Filling))
     }
 }
 

@@ -10,7 +10,6 @@ use parking_lot::Mutex;
 
 use super::calls::Wait;
 use super::member::Member;
-use super::stock::Standing;
 use super::survey::Want;
 use super::{Stores, Survey};
 use crate::item::{ADOPTED, Name};
@@ -56,7 +55,7 @@ impl Stores {
         if filled.copied > 0 {
             tracing::info!(store, items = filled.copied, "refilled a store");
         }
-        if matches!(muster.standing(index), Some(Standing::Blank | Standing::Filling))
+        if muster.needs_attempts(index)
             && let Err(error) = self.give_attempts(muster, index)
         {
             return tracing::warn!(store, %error, "cannot give a store the notes of attempts");

@@ -105,10 +105,14 @@ impl Stores {
                 });
             }
         }
+        // Nothing else shows that a new store which has every item is kept from counting.
+        let awaits_notes = |index: usize| survey.needs_attempts(index) && wants[index].is_empty();
+        let is_awaited = survey.is_whole() && self.all().any(awaits_notes);
+        let by_notes = is_awaited.then(|| self.conditions_by_attempts(&survey));
         let condition = |index: usize| match (&survey.0[index], &trials[index], wants[index].len()) {
             (Err(_), ..) => Condition::Unread,
             (_, Err(_), _) => Condition::Unwritable,
-            (.., 0) => Condition::Whole,
+            (.., 0) => by_notes.as_ref().map_or(Condition::Whole, |conditions| conditions[index]),
             (.., lacking) => Condition::Lacks(lacking as u64),
         };
         for (member, trial) in self.0.iter().zip(&trials) {

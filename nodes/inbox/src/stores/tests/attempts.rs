@@ -2,6 +2,7 @@ use alibi_protocol::mail::{ItemMark, SessionId};
 
 use super::disk::Mode;
 use super::{Disk, Site, open};
+use crate::roll::Condition::{Lacks, Unread, Whole};
 
 #[test]
 fn an_attempt_is_noted_only_in_a_mounted_majority_and_outlasts_a_store() {
@@ -39,9 +40,25 @@ fn a_new_store_has_not_caught_up_until_it_has_the_notes() {
     site.disks[0].0.lock().refuses = Some("attempts");
     site.restart();
     site.refill();
+    assert_eq!(site.inbox.examine().1, [Lacks(1), Whole, Whole]);
     site.disks[0].0.lock().refuses = None;
     site.refill();
     assert_eq!(open(&site.disks[..1]).attempts_at(item).unwrap(), [session]);
+}
+
+#[test]
+fn a_store_is_named_if_its_unreadable_notes_keep_a_new_one_from_counting() {
+    let mut site = Site::new(3);
+    site.inbox.note_attempt((ItemMark([1; 16]), SessionId([2; 16]))).unwrap();
+    site.file(1).unwrap();
+    site.disks[0] = Disk::default();
+    site.disks[1].0.lock().hides = Some("attempts");
+    site.restart();
+    site.refill();
+    assert_eq!(site.inbox.examine().1, [Whole, Unread, Whole]);
+    site.disks[1].0.lock().hides = None;
+    site.refill();
+    assert!(site.inbox.examine().1 == [Whole; 3] && site.disks[0].bytes("format").is_some());
 }
 
 #[test]

@@ -38,6 +38,8 @@ pub struct State {
     pub objects: Objects,
     /// It has no room for an item of this kind.
     pub refuses: Option<&'static str>,
+    /// It cannot list what is under this path.
+    pub hides: Option<&'static str>,
     pub syncs_late: bool,
     bare: Objects,
     writes: u64,
@@ -84,6 +86,9 @@ impl Medium for Disk {
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
+        if self.0.lock().hides.is_some_and(|it| path.starts_with(it)) {
+            return Err(io::Error::other("Input/output error"));
+        }
         let objects = self.objects()?;
         let under = if path.is_empty() { String::new() } else { format!("{path}/") };
         let inside = objects.keys().filter_map(|key| key.strip_prefix(&under)?.split('/').next());
