@@ -81,9 +81,9 @@ pub async fn end_prune(log: Arc<Reading>, ordered_by: PublicKey, EndPrune(age): 
         Ok(before) => before,
         Err(why) => return Ok(Err(why)),
     };
-    let left = move |state: &Log| (state.standing_holds(), state.kept_before(before));
-    let (holds, kept) = log.replica.read(left).await?;
-    Ok(Ok(Prune { shard: log.shard, epoch, before, holds, kept, ordered_by, ordered_on }))
+    let left = move |state: &Log| (state.standing_holds(), state.kept_before(before), state.last_day_before(before));
+    let (holds, kept, last_met) = log.replica.read(left).await?;
+    Ok(Ok(Prune { shard: log.shard, epoch, before, last_met, holds, kept, ordered_by, ordered_on }))
 }
 
 pub async fn held_sessions(log: Arc<Reading>, HeldSessions { holds, after }: HeldSessions) -> Reply<Vec<SessionId>> {

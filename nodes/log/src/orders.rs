@@ -84,6 +84,11 @@ impl Orders {
         self.pruned = pruned.into_values().collect();
     }
 
+    /// Whether they have neither this release of a hold, nor any later word on it.
+    pub(crate) fn lack_release(&self, name: &str, version: u64) -> bool {
+        self.holds.get(name).is_none_or(|own| (own.version, own.filter.is_none()) < (version, true))
+    }
+
     /// Takes in the holds of a copy that is being restored. Returns the names of those that stand although one side
     /// lacks them or has released them, since nothing shows which word is the later.
     ///

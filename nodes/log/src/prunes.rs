@@ -19,6 +19,8 @@ pub struct Prune {
     /// Whatever a copy of an earlier epoch has was saved before this prune, whatever the dates were.
     pub(crate) epoch: Epoch,
     pub(crate) before: Day,
+    /// The last of those days on which the shard is known to have had receipts.
+    pub(crate) last_met: Option<Day>,
     pub(crate) holds: Vec<Filter>,
     /// The day and first leaf of each segment of those days that the shard still had.
     pub(crate) kept: BTreeSet<(Day, u64)>,
@@ -51,9 +53,10 @@ impl Prunes {
         self.0.iter().rfind(|prune| day < prune.before)
     }
 
-    /// The same for a stray, whose epoch is not known. It may be later than a prune that was given on its own day.
+    /// The same for a stray, whose epoch is not known. It may be later than a prune that was given on its own day, or than
+    /// one that was given under a fast date.
     pub(crate) fn last_after(&self, day: Day) -> Option<&Prune> {
-        self.last_of(day).filter(|prune| day < prune.ordered_on)
+        self.last_of(day).filter(|prune| day < prune.ordered_on && Some(day) <= prune.last_met)
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Prune> {

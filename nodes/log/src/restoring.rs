@@ -123,8 +123,7 @@ impl Restoring<'_> {
         let (mut kept_holds, mut doubtful_days) = (BTreeSet::new(), BTreeSet::new());
         source.omit::<Log>(self.moved, |command, _| match command {
             Command::Hold { name, hold: Hold { version, filter: None } } => {
-                let stands =
-                    orders.holds.get(&name).is_none_or(|own| (own.version, own.filter.is_none()) < (version, true));
+                let stands = orders.lack_release(&name, version);
                 kept_holds.extend(stands.then_some(name));
                 stands
             }

@@ -1,6 +1,7 @@
 //! The days that a shard has filed, and those of which it may lack records.
 
 use alibi_base::Hash;
+use alibi_records::receipts::Day;
 use alibi_records::receipts::tree::Frontier;
 use alibi_records::witness::Epoch;
 
@@ -90,5 +91,12 @@ impl Log {
     /// All the days of which it lacks records, or may.
     pub fn losses(&self) -> impl Iterator<Item = Loss> {
         self.state.losses.iter().copied().chain(self.state.missing.0.iter().map(Span::days))
+    }
+
+    /// The last day before that one on which the shard has had receipts, or may have lost some.
+    pub fn last_day_before(&self, before: Day) -> Option<Day> {
+        let eve = Day(before.0.checked_sub(1)?);
+        let lost = self.losses().filter(|loss| loss.from <= Some(eve)).map(|loss| loss.to.min(eve));
+        self.state.segments.iter().map(|segment| segment.day).filter(|day| *day <= eve).chain(lost).max()
     }
 }

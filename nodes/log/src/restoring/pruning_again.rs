@@ -38,8 +38,9 @@ impl Prunes {
     pub fn leave_nothing_of(&self, data: &Path, shard: u16, mut orders: Orders) -> io::Result<bool> {
         let mut source = alibi_replica::Source::read(data)?;
         // Those that it had only logged may never have taken effect.
-        source.omit::<Log>(&Held::default(), |command, _| {
-            matches!(command, Command::Prune { .. } | Command::Hold { hold: Hold { filter: None, .. }, .. })
+        source.omit::<Log>(&Held::default(), |command, _| match command {
+            Command::Hold { name, hold: Hold { version, filter: None } } => orders.lack_release(&name, version),
+            command => matches!(command, Command::Prune { .. }),
         });
         let copy: Log = source.replay(&Limits::FORMAT_1)?;
         orders.join(copy.holds(), true, false);

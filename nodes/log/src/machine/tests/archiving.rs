@@ -86,7 +86,8 @@ impl Stores {
         self.prune(log, before);
         let (holds, kept, mut prunes) = (log.standing_holds(), log.kept_before(before), Prunes::default());
         let (epoch, ordered_by, ordered_on) = (Epoch(epoch), PublicKey([0; 32]), Day(200));
-        prunes.note(Prune { shard: 0, epoch, before, holds, kept, ordered_by, ordered_on });
+        let last_met = log.last_day_before(before);
+        prunes.note(Prune { shard: 0, epoch, before, last_met, holds, kept, ordered_by, ordered_on });
         prunes
     }
 
@@ -708,6 +709,18 @@ async fn a_restore_deletes_nothing_that_was_misdated_or_saved_after_a_prune_or_h
             assert!(stores.days_in(&copy).contains(&1), "{days:?}");
         });
     }
+}
+
+#[tokio::test]
+async fn a_prune_under_a_fast_date_keeps_no_later_stray_from_a_restore() {
+    let (mut shard, mut copy) = (log_of_days(&[(1, 1), (9, 200)]).await, log_of_days(&[(3, 6); 4]).await);
+    with_archived_days(&[(1, 1), (2, 2), (2, 3), (9, 9)], move |_, stores, _| {
+        shard.apply(begin()).unwrap();
+        let prunes = stores.prune_in(0, &mut shard, Day(170));
+        restore_after(&prunes, &mut copy, &shard, &stores, Vec::new());
+        assert_eq!(Vec::from_iter(stores.days_in(&copy).into_iter().filter(|day| *day != 6)), [2, 3]);
+    })
+    .await;
 }
 
 /// Nothing shows that it had no held receipt, and a store may yet give it back.
