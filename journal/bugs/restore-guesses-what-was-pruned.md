@@ -14,7 +14,7 @@
 | A restore meets | It does |
 |---|---|
 | A segment of its copy, of a pruned day | Deletes it if the copy's epoch is earlier than the prune's, which shows without a date that the segment is older. It stays if the shard kept one with its day and first leaf, if a hold of then or now may take it, or if it lies behind a later day. |
-| Such a segment in the stores | Saves again only what was held then or is now. It takes all if the witnessed tree has it, if it lies behind a later day, or if a hold with dates may need it. The prune must be of a later day than the segment. |
+| Such a segment in the stores | Saves again only what was held then or is now. It takes all if the witnessed tree has it, if it lies behind a later day, or if a hold with dates may need it. The prune must be of a later day than the segment, and [its shard must have met that day](fast-prune-bars-later-receipts.md). |
 | A stray that the prune had kept in the shard | Saves all of it again, even if its hold has ended. The guess had left it out. |
 
 The guess remains for a prune that was cut short, or given by 0.7.0 or from another folder.

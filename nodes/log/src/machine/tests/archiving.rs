@@ -723,6 +723,22 @@ async fn a_prune_under_a_fast_date_keeps_no_later_stray_from_a_restore() {
     .await;
 }
 
+/// A shard that may have strays notes the prune's day itself.
+#[tokio::test]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_a_copy_that_had_strays_at_a_prune_under_a_fast_date_is_given_the_later_ones() {
+    let (mut lost, mut copy) = (log_of_days(&[(2, 2), (9, 9)]).await, log_of_days(&[(1, 1); 4]).await);
+    let stores = Stores::given_to(&mut lost);
+    let days = aside(|| {
+        copy.apply(begin()).unwrap();
+        let prunes = stores.prune_in(0, &mut copy, Day(170));
+        stores.take_all(&mut lost);
+        restore_after(&prunes, &mut copy, &lost, &stores, Vec::new());
+        stores.days_in(&copy)
+    });
+    assert_eq!(days, [2], "a known issue");
+}
+
 /// Nothing shows that it had no held receipt, and a store may yet give it back.
 #[tokio::test]
 #[should_panic(expected = "a known issue")]
