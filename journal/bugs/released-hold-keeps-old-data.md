@@ -8,4 +8,4 @@ The independent test of the mends to the operator's tools found it, in [an unrel
 
 **Fix.** It leaves out only the releases that the operator's folder lacks, as a restore does.
 
-**Test.** `a_hold_that_was_released_keeps_no_data_that_a_restore_sets_aside`.
+**Test.** `a_release_that_the_folder_knows_keeps_no_data_that_a_restore_sets_aside`.

@@ -45,28 +45,6 @@ fn the_data_that_a_restore_sets_aside_shows_no_story_once_all_of_it_is_pruned() 
     assert!(!shows_after_a_prune("another", false));
 }
 
-/// The second copy has logged the release, and then a loss whose bookmark counts that release.
-#[test]
-fn a_hold_that_was_released_keeps_no_data_that_a_restore_sets_aside() {
-    let mut network = Network::start();
-    network.join("ana");
-    network.prove("ana", "harbour", "hello");
-    network.run(&["admin", "backup", "backup"]).ok();
-    network.run(&["retention", "hold", "case", "--story", "harbour"]).ok();
-    network.run(&["retention", "release", "case"]).ok();
-    network.prove("ana", "lost", "hello");
-    let mut replicas = Vec::new();
-    for _ in 0..2 {
-        network.audit("harbour");
-        replicas = network.stop("log");
-        network.restore(&["backup", "--group", "log-0"]);
-        network.await_status("log-0");
-    }
-    network.prune_everything();
-    replicas.retain(|name| network.home_of(name).join("data.old-2").exists());
-    assert_eq!(replicas, [""; 0]);
-}
-
 #[test]
 #[should_panic(expected = "a known issue")]
 fn known_issue_the_data_that_a_restore_sets_aside_shows_no_pruned_story_beside_a_held_one() {

@@ -739,6 +739,29 @@ async fn known_issue_a_copy_that_had_strays_at_a_prune_under_a_fast_date_is_give
     assert_eq!(days, [2], "a known issue");
 }
 
+#[tokio::test]
+async fn a_release_that_the_folder_knows_keeps_no_data_that_a_restore_sets_aside() {
+    let (folder, mut shard, context) = (tempfile::tempdir().unwrap(), log_of_days(&[]).await, context(1, 0));
+    let (empty, data) = (folder.path().join("empty"), folder.path().join("data"));
+    let members = [alibi_base::Peer { key: PublicKey([1; 32]), address: ([127, 0, 0, 1], 1).into() }];
+    let logged = [
+        append(&shard, Day(1), &[(context.clone(), run(&context, &mut StdRng::seed_from_u64(0)))]),
+        Command::Hold { name: "case".into(), hold: Hold { version: 2, filter: None } },
+        Command::Lacking { spans: Vec::new(), hold_changes: 2, is_of_this_epoch: false },
+    ];
+    logged.iter().for_each(|command| drop(shard.apply(command.clone()).unwrap()));
+    alibi_replica::create(&empty, &members).unwrap();
+    let source = alibi_replica::Source::read(&empty).unwrap();
+    alibi_replica::restore(&source, &data, &members, Epoch(1), 1000, &logged).await.unwrap();
+    let (stores, mut orders) = (Stores::given_to(&mut shard), Orders::default());
+    orders.learn(&[Retained { holds: shard.holds(), ..Retained::default() }]);
+    aside(|| {
+        let prunes = stores.prune_in(2, &mut shard, Day(4));
+        let is_deleted = |orders| prunes.leave_nothing_of(&data, 0, orders).unwrap();
+        assert_eq!([orders, Orders::default()].map(is_deleted), [true, false]);
+    });
+}
+
 /// Nothing shows that it had no held receipt, and a store may yet give it back.
 #[tokio::test]
 #[should_panic(expected = "a known issue")]
