@@ -32,4 +32,4 @@ Only saved sessions are noted, so while nothing is lost the inbox names none tha
 
 **The notes had loosened four tests** in `cli/tests/transfer/attempts.rs`. Each shows that her home, the log, the witnesses or the inbox's bytes still name an attempt, and a note would have stood in for any of those. They now take the notes away first.
 
-**Left.** [An attempt that no inbox noted](unnoted-attempt-passes.md). Only the bureau in use is asked, and an audit asks none.
+**Left.** [An attempt that no inbox noted](unnoted-attempt-passes.md). A sender asks only the bureau in use, and an audit asks none. The desk [asks every bureau](moved-item-hides-noted-attempt.md).

@@ -1,7 +1,6 @@
 //! Getting each item's certificate from the log.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -14,7 +13,7 @@ use alibi_records::receipts::{Attempts, Checkpoint, ItemMark, MOST_ATTEMPTS, Ses
 use alibi_records::word::Word;
 use alibi_verify::{Certificate, Listing};
 use anyhow::{Context, ensure};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -30,6 +29,23 @@ const CLOSING_TIME: Duration = Duration::from_secs(3);
 const ASK_GAP: Duration = Duration::from_millis(300);
 /// A sender who was cut off brings her last receipts when she next connects. They are looked for during so many days.
 const OPEN_DAYS: u16 = 30;
+
+/// Any bureau may have noted an attempt that broke off before the item went elsewhere.
+pub struct Asked<'a> {
+    pub bureau: &'a Bureau,
+    /// Whether it has or had the item. Only then does the certificate wait until it answers.
+    pub is_holder: bool,
+}
+
+impl Asked<'_> {
+    async fn attempts_at(&self, item: ItemMark) -> anyhow::Result<Vec<SessionId>> {
+        let noted = self.bureau.attempts_at(item);
+        if self.is_holder {
+            return noted.await.with_context(|| format!("cannot ask the bureau {}", self.bureau.name));
+        }
+        Ok(timeout(ANSWER_TIME, noted).await.ok().and_then(Result::ok).unwrap_or_default())
+    }
+}
 
 pub struct Certifier<'a> {
     shards: &'a Shards,
@@ -58,8 +74,8 @@ impl<'a> Certifier<'a> {
 
     /// Writes the certificate in an item's folder, unless one is there that no later one would better.
     ///
-    /// `None` if the log has no word on the item, or the editor has removed its list of files. The `holders` have or had the item.
-    pub async fn certify(&self, folder: &Folder, holders: &[Arc<Bureau>]) -> anyhow::Result<Option<Word>> {
+    /// `None` if the log has no word on the item, or the editor has removed its list of files.
+    pub async fn certify(&self, folder: &Folder, bureaus: &[Asked<'_>]) -> anyhow::Result<Option<Word>> {
         let (path, kept) = (folder.path.join(Certificate::FILE), folder.certificate());
         let mut word = kept.as_ref().and_then(|certificate| word_of(certificate, folder));
         // It is still evidence of the attempts that it counts, which the log may since have pruned.
@@ -82,7 +98,7 @@ impl<'a> Certifier<'a> {
         let patience = if word.is_none() { self.closed_by } else { Instant::now() };
         while !word.as_ref().is_some_and(is_final)
             && let Ok(listing) = Listing::read(&folder.path)
-            && let known = self.known_attempts(&listing, holders).await?
+            && let known = self.known_attempts(&listing, bureaus).await?
             && let Some((certificate, newer)) =
                 self.ask(listing, known, folder).await.inspect_err(|_| self.has_failed.store(true, Relaxed))?
         {
@@ -102,14 +118,10 @@ impl<'a> Certifier<'a> {
     }
 
     /// Those that she has seen in the log, and those that may have brought the item's bytes to an inbox.
-    async fn known_attempts(&self, listing: &Listing, holders: &[Arc<Bureau>]) -> anyhow::Result<Vec<SessionId>> {
+    async fn known_attempts(&self, listing: &Listing, bureaus: &[Asked<'_>]) -> anyhow::Result<Vec<SessionId>> {
         let item = ItemMark::new(&listing.statement.sender, listing.statement.item);
         let mut known = BTreeSet::from_iter(self.memory.attempts_at(item));
-        for bureau in holders {
-            known.extend(
-                bureau.attempts_at(item).await.with_context(|| format!("cannot ask the bureau {}", bureau.name))?,
-            );
-        }
+        known.extend(try_join_all(bureaus.iter().map(|asked| asked.attempts_at(item))).await?.into_iter().flatten());
         Ok(known.into_iter().take(MOST_ATTEMPTS).collect())
     }
 

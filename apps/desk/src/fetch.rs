@@ -17,7 +17,7 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use crate::bureau::Bureau;
-use crate::certify::Certifier;
+use crate::certify::{Asked, Certifier};
 use crate::desk::{Connection, newsroom};
 use crate::folder::Folder;
 use crate::memory::{self, Memory};
@@ -152,9 +152,10 @@ impl Desk {
             let source = if let Ok(Taken::Hers { item, .. }) = &taken { Some(&item.bureau) } else { None };
             let names = copies.iter().map(|(bureau, _)| &bureau.name).chain(delivered).chain(source);
             let names = BTreeSet::from_iter(names);
-            let holders = Vec::from_iter(bureaus.iter().filter(|it| names.contains(&it.name)).cloned());
+            let asked =
+                Vec::from_iter(bureaus.iter().map(|it| Asked { bureau: it, is_holder: names.contains(&it.name) }));
             let word = match taker.turn(id).await {
-                Ok(_turn) => certifier.certify(&folder, &holders).await,
+                Ok(_turn) => certifier.certify(&folder, &asked).await,
                 Err(why) => Err(why),
             };
             Ok::<_, ItemId>((id, confirmed, before, word, taken, folder))

@@ -15,6 +15,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
 use serde_json::Value;
 
+use crate::bureaus::with_lyon;
 use crate::common::gate::{Gate, await_noted};
 use crate::common::{LOG_PORTS, WITNESS};
 use crate::{Newsroom, STORY, noise};
@@ -316,6 +317,51 @@ fn a_noted_attempt_is_not_left_out_while_the_inbox_is_down_and_the_log_knows_of_
     let (room, item, facts) = offered_again_as_released(100, &[]);
     assert!(facts["content"] == "not_known" && facts["attempts"]["lost"].as_u64() > Some(0), "{facts}");
     assert_ne!(facts_without_the_inbox(room, &item)["content"], "proved");
+}
+
+/// An item that went to lyon, after an attempt of which only the inbox of paris knows.
+fn moved_after_a_loss() -> (Newsroom, String) {
+    let mut room = with_lyon();
+    let gate = Gate::start(&room.move_inbox(), room.inbox.clone());
+    room.run("admin backup backup").ok();
+    fs::write(room.path("film"), noise(1, 300_000)).unwrap();
+    let item = room.seal("film --bureau paris");
+    room.network.spawn("outbox", &["outbox", "--home", "ana"]);
+    gate.pass(3);
+    await_notes(&room);
+    room.network.kill("outbox");
+    lose_every_attempt(&mut room, &["ana/uploads"]);
+    gate.cut();
+    gate.open();
+    room.until("outbox --home ana --bureau lyon", |told| told["items"][0]["state"]["facts"].is_object());
+    // A first fetch may find paris still starting.
+    room.fetch("edna");
+    fs::remove_file(room.path(&format!("edna-items/{item}/certificate.json"))).ok();
+    let facts = facts_once(&room, only_the_lost_are_unclosed);
+    assert!(facts["content"] == "not_known" && facts["attempts"]["lost"] == 1, "{facts}");
+    (room, item)
+}
+
+#[test]
+fn a_noted_attempt_counts_although_its_item_then_went_to_another_bureau() {
+    let (room, item) = moved_after_a_loss();
+    room.run(&format!("verify edna-items/{item}/certificate.json --network edna/network.toml")).fails(1, "NOT KNOWN");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_so_it_does_while_the_inbox_that_noted_it_is_down() {
+    let (room, item) = moved_after_a_loss();
+    assert!(facts_without_the_inbox(room, &item)["content"] != "proved", "a known issue");
+}
+
+#[test]
+fn a_certificate_does_not_wait_for_a_bureau_that_never_had_its_item() {
+    let mut room = with_lyon();
+    room.seal("--message news --bureau paris");
+    room.tend_outbox();
+    room.network.kill("lyon");
+    assert_eq!(facts_once(&room, |attempts| attempts["unclosed"] == 0)["content"], "proved");
 }
 
 #[test]
