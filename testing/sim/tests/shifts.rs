@@ -106,6 +106,37 @@ fn so_does_one_of_up_to_half_a_minute_on_either_link() {
     }
 }
 
+/// The bureau holds all that it sends for so long, from 15 s until `end_s`.
+fn held_at_the_bureau(ms: f64, end_s: f64) -> World {
+    let mut world = world(1, end_s + 50.0, LastMile::default(), &[600.0]);
+    let delay = |(at_s, ms)| Event { at_s, action: Action::Delay { node: Node::Endpoint(0), ms } };
+    world.events = [(15.0, ms), (end_s, 0.0)].map(delay).into();
+    world
+}
+
+/// No round trip that takes so long has a time.
+#[test]
+#[should_panic(expected = "no shift")]
+fn known_issue_so_does_one_of_over_half_a_minute() {
+    assert_all_shift(&held_at_the_bureau(35_000.0, 165.0));
+}
+
+/// Each look waits for the last.
+#[test]
+#[should_panic(expected = "no shift")]
+fn known_issue_so_does_one_that_lasts_only_twice_what_it_adds() {
+    assert_all_shift(&held_at_the_bureau(9_000.0, 33.0));
+}
+
+/// The circuit is taken for dead, and reset.
+#[test]
+#[should_panic(expected = "no shift")]
+fn known_issue_so_does_a_steady_one_of_six_seconds_over_tcp() {
+    let mut world = held_at_the_bureau(6_000.0, 55.0);
+    world.settings.network.udp_blocked = 1.0;
+    assert_all_shift(&world);
+}
+
 #[test]
 fn so_does_one_for_which_the_circuit_is_taken_for_dead() {
     for seed in 0..3 {
@@ -115,6 +146,31 @@ fn so_does_one_for_which_the_circuit_is_taken_for_dead() {
         world.events = [(15.0, 1_500.0), (30.0, 0.0)].map(delay).into();
         assert_all_shift(&world);
     }
+}
+
+/// The bureau is cut off and then paused for so long, each time before 20 s of delay.
+fn assert_all_shift_after_a_gap(gap_s: f64) {
+    let node = Node::Endpoint(0);
+    let cut = [Action::Cut { node, from: None, one_way: false }, Action::Heal { node, from: None }];
+    for gap in [cut, [Action::Pause(node), Action::Resume(node)]] {
+        let mut world = held_at_the_bureau(300.0, 35.0 + gap_s);
+        world.events.extend(std::iter::zip([15.0, 15.0 + gap_s], gap).map(|(at_s, action)| Event { at_s, action }));
+        world.events.sort_by(|one, other| one.at_s.total_cmp(&other.at_s));
+        assert_all_shift(&world);
+    }
+}
+
+/// As while routes change. The looks that meet the gap are lost, or are answered all at once.
+#[test]
+fn so_does_one_that_begins_with_a_gap() {
+    [1.5, 4.0, 8.0].into_iter().for_each(assert_all_shift_after_a_gap);
+}
+
+/// It outlasts the repeated looks.
+#[test]
+#[should_panic(expected = "no shift")]
+fn known_issue_so_does_one_that_begins_with_a_long_gap() {
+    assert_all_shift_after_a_gap(20.0);
 }
 
 #[test]

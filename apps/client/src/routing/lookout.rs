@@ -26,6 +26,9 @@ const MOST_UNANSWERED: u8 = 4;
 const FAR_US: u32 = 200_000;
 /// So that each answer is another look, although they overlap.
 const FAR_GAP: Duration = Duration::from_millis(650);
+/// A diversion may begin with a gap, which swallows the looks that meet it. So a dead circuit's is repeated, for about 10 s.
+const REPEATS: u8 = 4;
+const REPEAT_GAP: Duration = Duration::from_secs(2);
 /// A long way has jitter of its own: up to one part in so many of the time that it adds.
 const FAR_JITTER_PARTS: u32 = 4;
 /// Probes are given up soon after this, under either timing.
@@ -55,6 +58,8 @@ struct Far {
     next_at: Stamp,
     /// How late the entry has answered since then. Every silence has it pinged.
     entry_us: Option<u32>,
+    /// How often a look was repeated since the circuit was taken for dead.
+    repeats: Option<u8>,
 }
 
 impl Far {
@@ -137,7 +142,9 @@ impl Lookout {
         let is_alike = |before_us: i32| before_us.abs_diff(slack_us) <= alike_us;
         let is_alike = spell.recent_us.into_iter().flatten().any(is_alike);
         (spell.recent_us, spell.was_alike) = ([Some(slack_us), spell.recent_us[0]], spell.was_alike || is_alike);
-        spell.unlike = if is_alike { 0 } else { spell.unlike.saturating_add(1) };
+        // A node that wakes answers every repeat at once, and that is one time.
+        let is_another = self.far.repeats <= Some(0) || spell.look_at <= now;
+        spell.unlike = if is_alike { 0 } else { spell.unlike.saturating_add(is_another.into()) };
         spell.added_us = added_us;
         lower(&mut spell.least, &times);
         if spell.look_at <= now && spell.looks < LOOKS {
@@ -182,6 +189,7 @@ impl Lookout {
     /// Takes word that the circuit is taken for dead, and returns whether it must stay open, in case it is only slow.
     pub fn left_for_dead(&mut self) -> bool {
         self.far.has_begun = self.far.awaited > 0 || self.is_told();
+        self.far.repeats.get_or_insert(0);
         self.overdue();
         self.is_looking_far()
     }
@@ -192,6 +200,13 @@ impl Lookout {
 
     /// A circuit that `can_probe` need not, unless the answers would come too late.
     pub fn may_look_far(&mut self, can_probe: bool, turn: &mut Turn) -> bool {
+        let is_waiting = self.far.allowed == 0 && self.far.awaited > 0 && !self.is_told();
+        if let Some(repeats @ ..REPEATS) = self.far.repeats
+            && is_waiting
+            && turn.reached(self.far.next_at + REPEAT_GAP)
+        {
+            (self.far.allowed, self.far.repeats) = (1, Some(repeats + 1));
+        }
         self.far.allowed *= u8::from(!can_probe || self.is_entry_too_slow());
         self.far.allowed > 0 && turn.reached(self.far.next_at)
     }
