@@ -145,7 +145,9 @@ fn a_pipe_into_post_is_never_dropped_and_a_scripts_own_input_is_left_alone() {
     assert!(looped.err.contains("Standard input is not sent"), "{looped:?}");
     assert_eq!(looped.ok(), "1\n2\n3\n");
     let (pipe, _silent_writer) = std::io::pipe().unwrap();
-    Ran::from(network.command(&Vec::from_iter(post.split(' '))).stdin(pipe).output().unwrap()).ok();
+    let silent = Ran::from(network.command(&Vec::from_iter(post.split(' '))).stdin(pipe).output().unwrap());
+    assert!(silent.err.contains("Standard input is not sent"), "{silent:?}");
+    silent.ok();
 }
 
 /// Whether `post` refuses a message that this wrapper is given on a pipe, at once or once `post` has spoken.

@@ -18,5 +18,5 @@ For her own message a silent bureau is still waited for, or she would be told th
 **Cost.** A service that her instance lacks is refused while another connection is open. With none open, an unlisted name costs a try at a missing instance every 30 s.
 
 **Still open,** from the test of this rule (`restarted-bureau-called-no-service`). If the one that is left out alone has the service, she is told for those 30 s that the endpoint lists none such, which is true only of the one that answered.
-She cannot tell that from a name that nobody has, and waiting for it was the bug. `known_issue_an_instance_that_was_silent_once_is_still_asked_for_a_service_that_only_it_may_have` is expected to fail.
+She cannot tell that from a name that nobody has, and waiting for it was the bug. What is still open of it is `known_issue_a_service_that_only_another_instance_has_is_sought_while_she_has_streams`.
 So is `known_issue_a_service_that_only_another_instance_has_is_sought_while_she_has_streams`, which shows the cost above: she uses one instance at a time, and leaving it would stall her connections.

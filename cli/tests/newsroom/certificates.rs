@@ -217,7 +217,7 @@ fn an_item_is_not_proved_if_its_receipts_are_too_few_to_have_carried_it() {
 #[test]
 #[should_panic(expected = "a known issue")]
 fn known_issue_a_small_item_from_a_sender_on_release_0_7_is_not_proved_if_no_inbox_noted_its_lost_attempt() {
-    assert!(offered_again_as_released(100, &NOTES).2["content"] != "proved", "a known issue");
+    assert!(offered_again_as_released(100, &NOTES).2["content"] == "not_known", "a known issue");
 }
 
 /// Her home is from before the item was sealed to its editors, so the inbox takes it for another upload.
@@ -234,7 +234,7 @@ fn known_issue_an_item_that_is_sealed_anew_is_not_proved_if_no_inbox_noted_its_l
     fs::write(entry, waiting).unwrap();
     room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"].is_object());
     let facts = facts_once(&room, only_the_lost_are_unclosed);
-    assert!(facts["content"] != "proved", "a known issue");
+    assert!(facts["content"] == "not_known", "a known issue");
 }
 
 /// Runs `outbox` until the event, and stops it in good order.
@@ -284,7 +284,7 @@ fn known_issue_an_item_is_not_proved_if_known_round_trips_could_have_carried_wha
     lose_every_attempt(&mut room, &NOTES);
     forget_sending(&room, &item);
     room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"].is_object());
-    assert!(facts_once(&room, only_the_lost_are_unclosed)["content"] != "proved", "a known issue");
+    assert!(facts_once(&room, only_the_lost_are_unclosed)["content"] == "not_known", "a known issue");
 }
 
 /// The second attempt finds bytes that her home cannot explain, and ends before it has asked the log.
@@ -352,7 +352,7 @@ fn a_noted_attempt_counts_although_its_item_then_went_to_another_bureau() {
 #[should_panic(expected = "a known issue")]
 fn known_issue_so_it_does_while_the_inbox_that_noted_it_is_down() {
     let (room, item) = moved_after_a_loss();
-    assert!(facts_without_the_inbox(room, &item)["content"] != "proved", "a known issue");
+    assert!(facts_without_the_inbox(room, &item)["content"] == "not_known", "a known issue");
 }
 
 #[test]
