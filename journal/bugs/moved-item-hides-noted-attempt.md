@@ -11,6 +11,7 @@
 **Tests.** `a_noted_attempt_counts_although_its_item_then_went_to_another_bureau` and `a_certificate_does_not_wait_for_a_bureau_that_never_had_its_item`.
 
 **Cost.** One more ask of each bureau for each certificate that is made or renewed. A bureau that lists its items and then hangs delays each by 30 s.
+The independent test of this fix measured that: with eight items at a time, 24 took 87 and 90 s, against 0.7 s before. Skipping such a bureau for the rest of the fetch would end it, but would leave out its notes once it is back, so the wait stays.
 
 **Left.** If the first bureau is revoked, or silent just then, the certificate still says too much, and no later fetch renews it: `known_issue_so_it_does_while_the_inbox_that_noted_it_is_down`.
 

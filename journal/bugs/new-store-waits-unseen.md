@@ -14,4 +14,7 @@ On real processes it named the bad store. Once that was off the list, `status` a
 
 **Cost.** Each look at the stores lists their notes until the new one is marked. That still waits for a bad store that stays on the list, as it does for one whose items cannot be listed.
 
+**Found next,** by the independent test of this fix: `status` still passed for 14 s while a new bucket lacked only 600 notes of removal, which its mark needs too. A new store's condition now counts those.
+`a_new_store_has_not_caught_up_until_it_has_the_notes_of_removal` shows it.
+
 **Option not built.** Passing over the folder if another store has one of that name. The bad folder may have the only remaining copy of a note, which the other two stores would then deny.

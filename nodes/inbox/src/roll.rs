@@ -70,7 +70,7 @@ pub enum Adopt {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {
     Whole,
-    /// It is to be given this many items, of which it has no sound copy. A new store that has them all counts notes of attempts.
+    /// It is to be given this many items, of which it has no sound copy. A new store counts notes too.
     Lacks(u64),
     Unwritable,
     Unread,

@@ -94,7 +94,10 @@ impl Stores {
             (self.muster(), trials.join().expect("it does not panic"))
         });
         let mut wants = Vec::from_iter(self.all().map(|index| survey.wants(index)));
-        wants.iter_mut().for_each(|wants| wants.retain(|want| matches!(want, Want::Copy(_))));
+        for (index, wants) in wants.iter_mut().enumerate() {
+            // A new store does not count without its notes of removal either.
+            wants.retain(|want| matches!(want, Want::Copy(_)) || survey.needs_attempts(index));
+        }
         if wants.iter().any(|wants| !wants.is_empty()) {
             std::thread::sleep(SETTLING);
             let again = self.survey_of(&survey.0);

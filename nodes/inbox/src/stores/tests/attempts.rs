@@ -47,6 +47,17 @@ fn a_new_store_has_not_caught_up_until_it_has_the_notes() {
 }
 
 #[test]
+fn a_new_store_has_not_caught_up_until_it_has_the_notes_of_removal() {
+    let mut site = Site::new(3);
+    site.remove(&site.file(1).unwrap()).unwrap();
+    site.disks[0] = Disk::default();
+    site.restart();
+    assert_eq!(site.inbox.examine().1, [Lacks(1), Whole, Whole]);
+    site.refill();
+    assert!(site.inbox.examine().1 == [Whole; 3] && site.disks[0].bytes("format").is_some());
+}
+
+#[test]
 fn a_store_is_named_if_its_unreadable_notes_keep_a_new_one_from_counting() {
     let mut site = Site::new(3);
     site.inbox.note_attempt((ItemMark([1; 16]), SessionId([2; 16]))).unwrap();
