@@ -611,3 +611,40 @@ An earlier run of seed 7105 timed out, and this one took 953 s. Why its audits a
 By mistake this pass ran 9d427fc2, which lacks the last changes to the client's ledger and to the archive. So the promises were not checked from outside after the last fix.
 Restores, stores, the archive, the `stages` world and six worlds of `lab search` held. The case of a newly added bureau failed: one of three first tries was refused, on overloaded cores.
 The seeded search ran on c2475b5e, and 23 of its 24 runs held. On seed 985012 a relay's registrations never resumed. Neither failure was traced.
+
+## The check of 0.8.0
+
+It ran on a development build of `c5a96d20`, on sixteen overloaded cores. Each run was made once, on a new seed. **No check objected:** there was no false proof, no loss and no wrong answer.
+The scripts of the rows marked † are not in this repository.
+
+| Run, and seed | Faults | Record |
+|---|---|---|
+| The black box, 811 | 39 of replicas, 13 of witnesses, 27 others | 1,494 sends, 1,094 Proved and saved |
+| With restores, 812 | 4 restores; 6 of replicas, 2 of witnesses, 5 others | 1,348 sends, 746 Proved and saved |
+| With three instances, 813 | 30 of replicas, 10 of witnesses, 10 of instances, 20 others | 1,791 sends, 1,306 Proved and saved |
+| With old disks and 1, 4 and 6 witnesses, 801, 804 and 806 | Most or all of a group went back 11 times; 66 others | 5,640 sends, 3,818 Proved and saved |
+| `stored.py`, 814 | 4 restores; 6 of stores, 36 others | An item was called stored 166 times |
+| `streams.py`, 815 | 67 | 4,900 connections whole, 4 reset, 57 refused |
+| `stand_ins.py`, 816 | 11 shards stopped | 78 receipts, 18 of them in two shards |
+| `revoked.py`, 817 | 44 | All 221 tries by the revoked were refused |
+| `suspended.py`, `addresses.py` and `cut_short.py`, which draw nothing | 16 restores; nodes down; 2 kills | No disc returned; 2,156 packets, all to volunteers; 2 resets |
+| `replicas`, `hostile`, `stages`, `rewind` and `clients` at scale 0.02, with `lab_run.py` and `routes.py`, 821 to 825 | Their own | 224,338 sent, 212,070 Proved. None of the 2,120 that broke their policy was Proved. |
+| † Every command of reporters and editors, over five sites, 831 | 138, with cuts, detours and reboots; 158 signals to clients | 1,113 commands and 11,769 receipts, by 91 rules. The checker caught all 33 doctored copies of this record. |
+| † The same with one long fault at a time, which commands must work through, 832 | 3 long ones, 23 others; 194 signals | 1,488 commands and 18,779 receipts, by 80 rules |
+| † The operator's orders and changes of members, 833; with restores, 834; with an archive too, 835 | 68, 63 and 56, with wrong dates; 4 restores | 2,395 saved receipts and 166 audits over 11 days each, by 23 rules |
+| † A used network of 0.7.0, upgraded by [the steps](../docs/upgrades.md#from-07) | The loss of all of an inbox's stores; 4 restores of every group | All 762 receipts and 65 stored items were read back; 216 checks |
+| `power.py`, in namespaces †, 841 | 13 power cuts that dropped unsynced writes, 3 of them of all twelve hosts | 2,167 receipts called saved, 2,787 messages and files called stored, 528 items |
+
+`suspended.py` took 612 s, since each restore now waits 18 s. The 600 s timeout that was put around it was held off, so its exit code was lost. It ended with "Every promise held".
+
+The later commit `a4cc25f3` changed when an inbox calls a store whole. Two runs were repeated on it, and held: `stored.py`, 851, where an item was called stored 521 times, and the record of every command, 852, with 140 faults and 12,099 receipts.
+
+On the earlier commit `cd18334d`, `hosts.py` ran in namespaces, without its two outages of the date. It held its record of 33,212 sends and every time limit, but **failed one check**. It expects `cut_off_from_group`
+where its layout puts witnesses on the log's hosts, and `status` truly says `cut_off_from_witnesses`. With the witnesses apart, that check passed 3 times of 3. It was not run on `c5a96d20`.
+
+### What was not checked
+
+- Full scale, herding, a release build, and separate machines. In the power cuts the S3 servers kept their power, and no boot id changed.
+- The pages and alerts, the reading of policies, areas and alliances, volunteers' caps, the limits, and IPv6. Of privacy, only where her packets go, and that no log has her address.
+- Going back to 0.7.0, and upgrades from before it. The upgraded network had no rebooted anchor, inbox on another host or newly founded witnesses, so it skipped those steps. Two of its inboxes kept their one folder.
+- `stand_ins.py` pruned nothing, since it could not step the date.
