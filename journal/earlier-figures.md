@@ -148,6 +148,28 @@ A receipt takes 62.5 bytes, where the aim is 96. The margin is thin: etcd once r
 
 From Madrid the proof leaves 7 ms to spare, so any longer stall of the host spoils the pieces in flight.
 
+## 0.7.0 against 0.6.0
+
+`bench/world.py fenwater-uneven --seed N --duration-s 10 --warmup-s 50`, in release builds, in turn on seeds 9911, 9912 and 9913. Nothing was tuned on those seeds.
+0.7.0 wrote the world for both (`--written-by`). One 32-core machine runs 6,064 relay processes, the other nodes, the clients and the simulated Earth.
+About 33,400 round trips a second are offered. No run had a false proof, a lost receipt or another broken promise. Figures in bold missed their aim.
+
+| | Aim | 0.6.0 | 0.7.0, at `efe2a4f7` |
+|---|---|---|---|
+| Proved and saved a second | About 24,000 | 4,594; 9,996; 12,893 | **19,485**; 25,991; 26,289 |
+| Of offers, in % | | 13.8; 30.0; 38.6 | 58.4; 78.0; 78.7 |
+| Ceiling, in % | | 85.0; 84.5; 84.3 | 86.0; 85.2; 85.6 |
+| Of those sent, in % | | 72.4; 76.1; 77.9 | 87.0; 99.2; 99.2 |
+| CPU for each Proved round trip, in µs | A third of 0.6.0's | 3,189; 1,285; 1,137 | 804; **614; 585** |
+| Packets of all kinds for each | 12 | 78.8; 37.5; 32.2 | **20.6; 13.1; 13.4** |
+| Reply overhead in ms at p50 | | 1,475; 1,278; 487 | 2.9; 1.5; 1.3 |
+| At p99 | 20 | 9,896; 9,830; 8,978 | **2,933; 113; 92** |
+| Reply to saved in s at p99 | | 8.3; 7.3; 6.9 | 6.0; 2.1; 2.1 |
+| CPU-seconds that the machine waited for its host | | 74; 5; 2 | 24; 3; 1 |
+
+The host took time from both runs of the first seed. On the other two, 0.7.0 proves 2.6 and 2.0 times as much, for half the CPU each.
+Each release runs in its own lab, so part of the gain is that 0.7.0 gives [fewer cores to the simulated Earth](earth-share.md). [The journal](uneven-world.md) has more.
+
 ## What 0.5.0 and early builds of 0.7.0 measured
 
 The next section, bulk beside TCP, the archive and posting are of early builds of 0.7.0. The rest is 0.5.0's, where a † marks an earlier build of that release.

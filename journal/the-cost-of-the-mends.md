@@ -47,3 +47,29 @@ The same again, with `daac84eb` as the mended program, whose clients send UDP un
 The medians are 9,924 and 9,933, and the CPU's are 793 and 864 µs, which is inside 0.7.0's range. The mended program sent 20 to 45 requests again in a run, and 0.7.0 sent 5 to 8.
 
 [Stopping at the count](bugs/tcp-sends-past-the-count.md) has its own cost, from the simulator.
+
+## The release
+
+0.7.0 and 0.8.0 (`c5a96d20`) ran in turn, three times each, with no untimed run first. Each turn ran scale 0.4 and then the full size, on new seeds.
+[The manual](../docs/performance.md#against-070) has the commands and the headline figures of all twelve runs. None broke a promise.
+
+| Turn | Proved and saved a second, at 0.4 | At full size | Held in ms at p99, at full size | Offers refused there as `Busy` | As `ProbesFail` | As `NoCircuit` | CPU-seconds of the whole turn | Waited for the host |
+|---|---|---|---|---|---|---|---|---|
+| 0.7.0 | 10,259 | 26,089 | 81 | 845 | Under 1,000 | Under 1,000 | 6,064 | 8 |
+| 0.8.0 | 10,295 | 7,058 | 6,652 | 64,723 | 29,025 | 21,553 | 6,206 | 7 |
+| 0.7.0 | 10,294 | 26,158 | 108 | 650 | Under 1,000 | Under 1,000 | 5,875 | 1 |
+| 0.8.0 | 10,288 | 20,476 | 1,581 | 18,053 | 6,759 | 2,827 | 6,178 | 2 |
+| 0.7.0 | 10,282 | 26,390 | 92 | 192 | Under 1,000 | Under 1,000 | 5,912 | 1 |
+| 0.8.0 | 10,271 | 21,368 | 1,270 | 16,709 | 5,787 | 3,415 | 6,174 | 2 |
+
+**At full size 0.8.0 is slower.** The medians are 26,158 and 20,476, a ratio of 0.78, and its best run is 18% below 0.7.0's worst.
+The wait for the host was short and alike in each pair, so it does not explain this. The two quietest runs on seed 10417, above, pointed the same way.
+
+At scale 0.4 the medians are 10,282 and 10,288, and the CPU's are 818 and 788 µs. Reply overhead at p99 was higher in each run of 0.8.0, at 83 to 110 ms against 76 to 81.
+The earlier runs at that scale showed no such gap, and three runs are too few to settle it.
+
+These runs do not show:
+
+- Which change costs the speed. Nothing was profiled or bisected, and each release ran in its own lab, so the lab's own changes count too.
+- Whether 0.8.0 needs more CPU at this size, or recovers worse from a stall. Only 10 s were scored, after 50 s of warm-up, on one seed.
+- Where between the two sizes the loss begins, or whether it appears with link-time optimisation, or on many machines.

@@ -64,7 +64,7 @@ That figure is therefore left out as misread. The cause was not looked for.
 
 ## For the release
 
-0.6.0 and `efe2a4f7` ran in turn on three new seeds. [The manual](../docs/performance.md#against-060) has the command and the headline figures of all six runs.
+0.6.0 and `efe2a4f7` ran in turn on three new seeds. [earlier-figures.md](earlier-figures.md#070-against-060) has the command and the headline figures of all six runs.
 
 | `efe2a4f7`, with 0.6.0 in brackets | Seed 9911 | 9912 | 9913 |
 |---|---|---|---|
