@@ -648,3 +648,21 @@ where its layout puts witnesses on the log's hosts, and `status` truly says `cut
 - The pages and alerts, the reading of policies, areas and alliances, volunteers' caps, the limits, and IPv6. Of privacy, only where her packets go, and that no log has her address.
 - Going back to 0.7.0, and upgrades from before it. The upgraded network had no rebooted anchor, inbox on another host or newly founded witnesses, so it skipped those steps. Two of its inboxes kept their one folder.
 - `stand_ins.py` pruned nothing, since it could not step the date.
+
+### The cases
+
+139 scripts that had shown the faults of 0.7.0 and earlier, or their absence, ran once each on `c5a96d20`, beside the runs above. They are not in this repository. Two more, which miss only aims of speed, were left out.
+
+| Run | Passed | The others |
+|---|---|---|
+| With the trigger | 137 | `field/slow-uplink` and `field/udp-policer` left 10.6% and 15.9% Unproved, against a limit of 10%. On a quiet machine each then passed twice on `a4cc25f3`. There, 0.7.0 failed the second once in two. |
+| The controls | 137 | One met [a race in `status`](bugs/status-fails-just-after-witness-change.md). The set-up of `witnesses/full-disk-bars-sound-replica` had a send fail or its leader change, which was not traced. It then passed twice. |
+
+Steps that a fix rightly refuses, or that were wrong, were replaced, and someone who did not write them checked each.
+
+| Script | Its new step | The check found |
+|---|---|---|
+| `inbox/restore-fails-after-destroying` | Destroys the item with `inbox remove` | As strict |
+| `access/slow-buckets-unreadable-untold` | Has two S3 servers | As strict |
+| Those on payload past the count | A large write counts if its detour stopped the circuit before any reply | Looser in that no second write is then made |
+| `record/every-promise` | Resurveys by key, and leaves a proxy's session open at a reboot. It allows one more receipt if `send` tried another instance after a Proved round trip, and "may have arrived" of a file that has receipts. | As strict or stricter, by the manual |
