@@ -49,8 +49,14 @@ static GENUINE: LazyLock<(Network, Certificate)> = LazyLock::new(|| {
 /// The same, with a checkpoint that has the item.
 static WITH_FOOTING: LazyLock<Certificate> = LazyLock::new(|| {
     let (key, word) = (Identity::from_seed([1; 32]), GENUINE.1.check(&GENUINE.0, None).unwrap().word);
-    let session =
-        Session { client: word.sender, nonce: [9; 16], shard: 0, story: word.story.clone(), item: Some(word.item) };
+    let session = Session {
+        client: word.sender,
+        nonce: [9; 16],
+        shard: 0,
+        story: word.story.clone(),
+        item: Some(word.item),
+        first_day: None,
+    };
     let basis = Basis::Stages { timing: Timing::Own, link: Link::Udp };
     let hops = vec![Hop::SteadyLandmark(RECEIPT.context.endpoint)];
     let context = Context { session, policy: word.policy.clone(), basis, hops, ..RECEIPT.context.clone() };

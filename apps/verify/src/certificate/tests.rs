@@ -73,6 +73,7 @@ fn footing(word: &Word, signer: u8, cosigners: usize) -> Footing {
             shard: 0,
             story: word.story.clone(),
             item: Some(word.item),
+            first_day: None,
         },
         policy: word.policy.clone(),
         borders: Hash::ZERO,

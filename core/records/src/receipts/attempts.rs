@@ -1,7 +1,7 @@
 //! What the network remembers of the sessions in which a reporter has tried to send one item.
 
 use alibi_base::PublicKey;
-use alibi_proof::Verdict;
+use alibi_proof::{Reason, Verdict};
 use serde::{Deserialize, Serialize};
 
 use crate::receipts::{Context, Day, ItemTag, Session, SessionId, short_hash};
@@ -87,11 +87,17 @@ impl Session {
 }
 
 impl Context {
-    /// An item's pieces each have a key, which leaves only if the client finds the piece's round trip Proved. That is no help
-    /// under never-twice, where the harm is in seeing the traffic at all.
+    /// An item's pieces each have a key, which leaves only if the piece's round trip is Proved, or was sent anyway. That is
+    /// no help under never-twice, where the harm is in seeing the traffic at all.
     pub fn may_expose_content(&self, verdict: Verdict) -> bool {
         let is_keyed = self.session.item.is_some() && !self.policy.never_twice;
-        verdict.reason().is_some_and(|reason| !is_keyed || !reason.is_seen_by_the_client())
+        let kept_its_key = |reason: Reason| is_keyed && reason.is_seen_by_the_client() && reason != Reason::SentAnyway;
+        verdict.reason().is_some_and(|reason| !kept_its_key(reason))
+    }
+
+    /// Whether a round trip of this session that has no receipt may have exposed content.
+    pub fn needs_every_receipt(&self) -> bool {
+        self.policy.never_twice || !self.session.keys_wait_for_log()
     }
 }
 

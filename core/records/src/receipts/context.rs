@@ -1,6 +1,6 @@
 //! What all the round trips on one circuit have in common.
 
-use crate::receipts::Limits;
+use crate::receipts::{Day, Limits};
 use crate::snapshot::{CircuitKey, Entry};
 use alibi_base::{Hash, Private, PublicKey};
 use alibi_proof::{Borders, Disc, LEAST_RELAYS, MOST_RELAYS, Policy, Reason, Terms, Timing, released};
@@ -60,6 +60,8 @@ pub struct Session {
     pub story: Option<String>,
     /// The file or other item that it carries, if that may take several sessions.
     pub item: Option<ItemTag>,
+    /// That item's, before which no attempt at it is saved. Only a session whose [keys wait](Self::keys_wait_for_log) gives one.
+    pub first_day: Option<Day>,
 }
 
 alibi_base::byte_string!(
@@ -140,7 +142,13 @@ impl Session {
     /// Starts a session, on the client's one of the shards that are `open` now.
     pub fn start(client: PublicKey, nonce: [u8; 16], open: &[u16], story: Option<String>) -> Self {
         let shard = open.get(Self::slot(&client, open.len())).copied().unwrap_or(0);
-        Self { client, nonce, shard, story, item: None }
+        Self { client, nonce, shard, story, item: None, first_day: None }
+    }
+
+    /// Whether a piece's key leaves only once the log has saved its round trip as Proved. Then no round trip that lacks a
+    /// receipt has carried anything readable. Up to release 0.8.0, the client's own verdict was enough.
+    pub fn keys_wait_for_log(&self) -> bool {
+        self.item.is_some() && self.first_day.is_some()
     }
 
     /// Which of so many is this client's. Clients that share a slot for one count have neighbouring ones for any other.

@@ -6,7 +6,7 @@ use alibi_proof::{Disc, Policy, Reason, Timing, Timings};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::receipts::{Anchor, Basis, Context, Hop, ItemTag, Link, Session, Times};
+use crate::receipts::{Anchor, Basis, Context, Day, Hop, ItemTag, Link, Session, Times};
 
 /// What a claim measured. Each released variant with times begins with the RTT and the two legs' times.
 #[derive(Serialize, Deserialize)]
@@ -52,25 +52,28 @@ enum Purpose<S> {
     None,
     Story(S),
     Item(ItemTag, Option<S>),
+    DatedItem(ItemTag, Day, Option<S>),
 }
 
 impl<'a> Purpose<&'a str> {
     fn of(session: &'a Session) -> Self {
-        match (session.item, session.story.as_deref()) {
-            (Some(item), story) => Self::Item(item, story),
-            (None, story) => story.map_or(Self::None, Self::Story),
+        match (session.item, session.first_day, session.story.as_deref()) {
+            (Some(item), Some(first_day), story) => Self::DatedItem(item, first_day, story),
+            (Some(item), None, story) => Self::Item(item, story),
+            (None, _, story) => story.map_or(Self::None, Self::Story),
         }
     }
 }
 
 impl Purpose<String> {
     fn session(self, client: PublicKey, nonce: [u8; 16], shard: u16) -> Session {
-        let (item, story) = match self {
-            Self::None => (None, None),
-            Self::Story(story) => (None, Some(story)),
-            Self::Item(item, story) => (Some(item), story),
+        let (item, first_day, story) = match self {
+            Self::None => (None, None, None),
+            Self::Story(story) => (None, None, Some(story)),
+            Self::Item(item, story) => (Some(item), None, story),
+            Self::DatedItem(item, first_day, story) => (Some(item), Some(first_day), story),
         };
-        Session { client, nonce, shard, story, item }
+        Session { client, nonce, shard, story, item, first_day }
     }
 }
 

@@ -81,7 +81,14 @@ fn context(client: u8, exit: u8) -> Context {
     let disc = |text: &str| Disc::new(text.parse().unwrap(), 1000);
     let story = Some(format!("story-{}", client % 5));
     Context {
-        session: Session { client: PublicKey([client; 32]), nonce: [client; 16], shard: 0, story, item: None },
+        session: Session {
+            client: PublicKey([client; 32]),
+            nonce: [client; 16],
+            shard: 0,
+            story,
+            item: None,
+            first_day: None,
+        },
         policy: Policy::new(["RU".parse().unwrap()], client.is_multiple_of(4)),
         borders: Borders::current().hash(),
         endpoint_name: "paris".into(),
@@ -291,6 +298,7 @@ async fn an_index_finds_exactly_what_a_scan_does() {
                 shard: 0,
                 story: labels[usize::from(number) % 6].map(String::from),
                 item: None,
+                first_day: None,
             }
         };
         for batch in 0..100 {
