@@ -94,17 +94,22 @@ impl Contents {
 impl Cover {
     /// The bytes that follow the body. By themselves they are a parcel whose files cannot be unpacked.
     pub fn seal(&self, sender: &Identity) -> io::Result<Vec<u8>> {
+        self.seal_also_to(&[], sender)
+    }
+
+    /// The same, for these keys too, which can hand it over.
+    pub fn seal_also_to(&self, others: &[PublicKey], sender: &Identity) -> io::Result<Vec<u8>> {
         let text = codec::encode(self);
-        seal_text(&text, sender.sign(PURPOSE, &text), &self.recipients)
+        seal_text(&text, sender.sign(PURPOSE, &text), &[&self.recipients, others].concat())
     }
 
     /// Takes what was inside the seal.
-    pub(crate) fn check(opened: &[u8], recipient: &PublicKey) -> Result<Self, Unopened> {
+    pub(crate) fn check(opened: &[u8]) -> Result<Self, Unopened> {
         let (signature, text) = opened.split_first_chunk().ok_or(Unopened::Malformed)?;
         let cover: Self = codec::decode(text).or(Err(Unopened::Malformed))?;
         let statement = &cover.contents.statement;
         let is_signed = statement.sender.verifies(PURPOSE, text, &Signature(*signature)) && statement.is_signed();
-        if !is_signed || !cover.recipients.contains(recipient) {
+        if !is_signed {
             return Err(Unopened::Forged);
         }
         if cover.contents.is_well_formed() { Ok(cover) } else { Err(Unopened::Malformed) }

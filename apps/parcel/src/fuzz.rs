@@ -71,7 +71,7 @@ pub fn open(parcel: &[u8]) -> Result<(), Unopened> {
 pub fn hostile_sender(input: &[u8]) -> bool {
     match input.split_first() {
         Some((0, parcel)) => open(parcel).is_ok(),
-        Some((1, opened)) => Cover::check(opened, &person(2).public()).is_ok(),
+        Some((1, opened)) => Cover::check(opened).is_ok(),
         Some((3, files)) => codec::decode(files).is_ok_and(|files| dropped(&files).is_ok()),
         Some((_, files)) => codec::decode(files).is_ok_and(|files| open(&parcel_of(&files)).is_ok()),
         None => false,

@@ -9,12 +9,9 @@ use std::io::{self, BufRead, Cursor, Read, Write};
 use age::stream::StreamWriter;
 use age::{DecryptError, Decryptor, Encryptor, x25519};
 use alibi_base::{Identity, PublicKey};
+use alibi_protocol::mail::lock::{MAX_LOCK_BYTES, lock_of};
 use bech32::{Bech32, Hrp};
 
-/// Enough for 650 recipients, which is more than a bureau can name. age itself would read a header of any length into memory.
-const MAX_HEADER_BYTES: u64 = 64 << 10;
-/// The last line of a header, with the line ends on both sides.
-const LAST_LINE_BYTES: usize = 49;
 const RECIPIENT: Hrp = Hrp::parse_unchecked("age");
 const SECRET: Hrp = Hrp::parse_unchecked("age-secret-key-");
 
@@ -28,13 +25,14 @@ pub fn sealing<W: Write>(recipients: &[PublicKey], out: W) -> io::Result<StreamW
     Encryptor::with_recipients(recipients.iter().map(|it| it as _)).map_err(io::Error::other)?.wrap_output(out)
 }
 
-pub fn opening<R: BufRead>(identity: &Identity, mut sealed: R) -> Result<impl Read + use<R>, DecryptError> {
-    let mut start = Vec::new();
-    (&mut sealed).take(MAX_HEADER_BYTES).read_to_end(&mut start)?;
-    if !start.windows(LAST_LINE_BYTES).any(|line| line.starts_with(b"\n--- ") && line.ends_with(b"\n")) {
-        return Err(DecryptError::InvalidHeader);
-    }
+pub fn secret(identity: &Identity) -> impl age::Identity + use<> {
     let secret = bech32::encode_upper::<Bech32>(SECRET, &identity.x25519()).expect("a key is short");
-    let secret: x25519::Identity = secret.parse().expect("any 32 bytes are a key");
-    Decryptor::new_buffered(Cursor::new(start).chain(sealed))?.decrypt([&secret as _].into_iter())
+    secret.parse::<x25519::Identity>().expect("any 32 bytes are a key")
+}
+
+pub fn opening<R: BufRead>(key: &dyn age::Identity, mut sealed: R) -> Result<impl Read + use<R>, DecryptError> {
+    let mut start = Vec::new();
+    (&mut sealed).take(MAX_LOCK_BYTES as u64).read_to_end(&mut start)?;
+    lock_of(&start).ok_or(DecryptError::InvalidHeader)?;
+    Decryptor::new_buffered(Cursor::new(start).chain(sealed))?.decrypt([key].into_iter())
 }

@@ -16,6 +16,7 @@ mod dropped;
 mod folder;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzz;
+mod handing;
 mod keys;
 mod names;
 mod open;
@@ -29,8 +30,9 @@ mod tests;
 pub use cover::{Contents, Cover, Heading, ItemHeading, ReplyHeading};
 pub use dropped::Dropped;
 pub use folder::{Draft, discard, ids_in, make_folder};
+pub use handing::CoverKey;
 pub use names::{FILES, MESSAGE, as_posted, name_as_text};
-pub use open::{Parcel, Unopened};
+pub use open::{Parcel, Unopened, lock_in};
 pub use own_key::OwnKey;
 pub use pack::{Packable, pack};
 pub use sources::{EMPTY_PIPE, Sources};
@@ -43,4 +45,3 @@ pub const MOST_ENTRIES: usize = 100_000;
 pub const MAX_FILES_BYTES: u64 = 7_950_000_000;
 /// All the files' paths together.
 const MAX_PATHS_BYTES: usize = 16 << 20;
-const MAX_COVER_BYTES: u64 = 24 << 20;

@@ -7,12 +7,11 @@ use std::path::Path;
 
 use age::DecryptError;
 use alibi_base::{Hash, Identity};
+use alibi_protocol::mail::lock::{TRAILER_BYTES, cover_by, lock_of};
 
 use crate::cover::MARK;
 use crate::pack::{BUFFER_BYTES, copy};
-use crate::{Cover, Draft, MAX_COVER_BYTES, MESSAGE, keys};
-
-const TRAILER_BYTES: usize = size_of::<u32>() + size_of::<Hash>() + MARK.len();
+use crate::{Cover, CoverKey, Draft, Heading, MESSAGE, keys};
 
 type ReadInto<'a> = dyn FnMut(&mut dyn Write) -> Result<(), Unopened> + 'a;
 
@@ -31,7 +30,7 @@ pub enum Unopened {
     Io(#[from] io::Error),
 }
 
-/// A parcel whose cover is signed by its sender, is addressed to the one who opened it, and has only safe names.
+/// A parcel whose cover is signed by its sender, is addressed or handed over to the one who opened it, and has only safe names.
 pub struct Parcel<R> {
     cover: Cover,
     source: R,
@@ -40,21 +39,19 @@ pub struct Parcel<R> {
 
 impl<R: Read + Seek> Parcel<R> {
     /// Reads only the cover. The source's own errors must not be `InvalidData` or `UnexpectedEof`, which age gives for damage.
-    pub fn open(mut source: R, recipient: &Identity) -> Result<Self, Unopened> {
-        let end = source.seek(SeekFrom::End(0))?.checked_sub(TRAILER_BYTES as u64).ok_or(Unopened::Damaged)?;
-        let mut trailer = [0; TRAILER_BYTES];
-        source.seek(SeekFrom::Start(end))?;
-        source.read_exact(&mut trailer).map_err(unread)?;
-        let (length, hash) = trailer.strip_suffix(MARK).and_then(<[u8]>::split_first_chunk).ok_or(Unopened::Damaged)?;
-        let length = Some(u64::from(u32::from_be_bytes(*length))).filter(|it| *it <= end.min(MAX_COVER_BYTES));
-        let (mut sealed, mut opened) = (vec![0; length.ok_or(Unopened::Damaged)? as usize], Vec::new());
-        let body_bytes = source.seek(SeekFrom::Start(end - sealed.len() as u64))?;
-        source.read_exact(&mut sealed).map_err(unread)?;
-        if Hash::of_parts(&[&sealed]).0 != hash {
-            return Err(Unopened::Damaged);
-        }
-        keys::opening(recipient, &sealed[..])?.read_to_end(&mut opened).map_err(unread)?;
-        Ok(Self { cover: Cover::check(&opened, &recipient.public())?, source, body_bytes })
+    pub fn open(source: R, recipient: &Identity) -> Result<Self, Unopened> {
+        Self::open_with(source, recipient, &[])
+    }
+
+    /// The same for one who was `handed` these sealed keys, any of which may be to it.
+    pub fn open_with(mut source: R, holder: &Identity, handed: &[Vec<u8>]) -> Result<Self, Unopened> {
+        let ((body_bytes, sealed), mut opened) = (sealed_cover(&mut source)?, Vec::new());
+        let key = CoverKey::of(lock_of(&sealed).ok_or(Unopened::Damaged)?, holder, handed)?;
+        keys::opening(&key, &sealed[..])?.read_to_end(&mut opened).map_err(unread)?;
+        let cover = Cover::check(&opened)?;
+        // An item is addressed to a story, whoever edits that by now.
+        let is_hers = matches!(cover.heading, Heading::Item(_)) || cover.recipients.contains(&holder.public());
+        is_hers.then_some(Self { cover, source, body_bytes }).ok_or(Unopened::Forged)
     }
 
     /// This cover on the body that another source starts with, as its sender has them.
@@ -100,7 +97,7 @@ impl<R: Read + Seek> Parcel<R> {
         let contents = &self.cover.contents;
         self.source.rewind()?;
         let sealed = BufReader::with_capacity(BUFFER_BYTES, (&mut self.source).take(self.body_bytes));
-        let mut body = match keys::opening(&Identity::from_seed(contents.body_key), sealed) {
+        let mut body = match keys::opening(&keys::secret(&Identity::from_seed(contents.body_key)), sealed) {
             Err(DecryptError::NoMatchingKeys) => return Err(Unopened::Damaged),
             opened => opened?,
         };
@@ -114,6 +111,23 @@ impl<R: Read + Seek> Parcel<R> {
         }
         if body.read(&mut buffer).map_err(unread)? == 0 { Ok(()) } else { Err(Unopened::Malformed) }
     }
+}
+
+/// The lock of a parcel. It takes no key.
+pub fn lock_in(mut source: impl Read + Seek) -> Result<Vec<u8>, Unopened> {
+    Ok(lock_of(&sealed_cover(&mut source)?.1).ok_or(Unopened::Damaged)?.to_vec())
+}
+
+/// After the length of the body.
+fn sealed_cover(source: &mut (impl Read + Seek)) -> Result<(u64, Vec<u8>), Unopened> {
+    let (size, mut trailer) = (source.seek(SeekFrom::End(0))?, [0; TRAILER_BYTES]);
+    source.seek(SeekFrom::Start(size.checked_sub(TRAILER_BYTES as u64).ok_or(Unopened::Damaged)?))?;
+    source.read_exact(&mut trailer).map_err(unread)?;
+    let (place, hash) = cover_by(&trailer, size).filter(|_| trailer.ends_with(MARK)).ok_or(Unopened::Damaged)?;
+    let mut sealed = vec![0; (place.end - place.start) as usize];
+    source.seek(SeekFrom::Start(place.start))?;
+    source.read_exact(&mut sealed).map_err(unread)?;
+    (Hash::of_parts(&[&sealed]) == hash).then_some((place.start, sealed)).ok_or(Unopened::Damaged)
 }
 
 fn create(path: &Path) -> io::Result<File> {

@@ -5,6 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use alibi_base::{Home, codec};
+use alibi_protocol::mail::lock::{MAX_COVER_BYTES, MAX_KEY_BYTES};
 use alibi_protocol::mail::{ItemId, Kind, Label, Shelf};
 use alibi_records::Network;
 use alibi_records::masthead::Masthead;
@@ -146,7 +147,7 @@ fn a_parcel_that_is_changed_or_cut_anywhere_does_not_open() {
 #[test]
 fn a_header_that_never_ends_is_refused() {
     let endless = std::io::Read::chain(&b"age-encryption.org/v1\n-> X25519 "[..], std::io::repeat(b'A'));
-    assert!(keys::opening(&person(2), std::io::BufReader::new(endless)).is_err());
+    assert!(keys::opening(&keys::secret(&person(2)), std::io::BufReader::new(endless)).is_err());
 }
 
 #[test]
@@ -158,6 +159,38 @@ fn a_recipient_cannot_pass_a_parcel_off_as_written_to_another() {
     for parcel in [forwarded, readdressed] {
         assert!(matches!(Parcel::open(Cursor::new(parcel), &person(3)), Err(Unopened::Forged)));
     }
+}
+
+#[test]
+fn whoever_can_open_an_items_lock_can_hand_it_over_and_the_lock_shows_no_content() {
+    let (contents, spare, sender) = (contents(), person(4), person(1));
+    let (story, name) = ("harbour".into(), "ana".into());
+    let masthead =
+        Masthead { story, nonce: [0; 16], reporter: sender.public(), name, editors: Vec::new(), unsigned: 0 };
+    let (masthead, shelf) = (masthead.sign(&person(9)), Shelf([1; 16]));
+    let heading = Heading::Item(ItemHeading { masthead, mailbox: shelf, fetched: shelf });
+    let (senders_key, cover) =
+        (contents.senders_key(), Cover { contents, recipients: vec![person(2).public()], heading });
+    let [parcel, another] =
+        [(); 2].map(|()| cover.seal_also_to(&[spare.public(), senders_key.public()], &sender).unwrap());
+    let lock = lock_in(Cursor::new(&parcel)).unwrap();
+    let hand = |lock: &[u8], giver, handed: &[Vec<u8>], holder| {
+        CoverKey::of(lock, giver, handed).map(|key| key.seal_to(person(holder).public()).unwrap())
+    };
+    let open = |holder, handed: &[Vec<u8>]| Parcel::open_with(Cursor::new(&parcel), &person(holder), handed);
+    let unfit = [hand(&lock_in(Cursor::new(another)).unwrap(), &spare, &[], 5).unwrap(), b"junk".to_vec()];
+    let (editor, successor) = (person(2), person(5));
+    for giver in [&editor, &spare, &senders_key] {
+        let handed = [&unfit[..], &[hand(&lock, giver, &[], 5).unwrap()]].concat();
+        assert!(open(5, &handed).unwrap().into_cover() == cover && handed[2].len() as u64 <= MAX_KEY_BYTES);
+        assert!(matches!(open(6, &handed), Err(Unopened::NotYours)));
+        assert!(open(6, &[hand(&lock, &successor, &handed, 6).unwrap()]).is_ok());
+    }
+    assert!(matches!(open(5, &unfit), Err(Unopened::NotYours)));
+    assert!(matches!(hand(&lock, &sender, &[], 5), Err(Unopened::NotYours)));
+    let mut opened = Vec::new();
+    let _ = std::io::Read::read_to_end(&mut keys::opening(&keys::secret(&spare), &lock[..]).unwrap(), &mut opened);
+    assert_eq!(opened, b"");
 }
 
 #[test]

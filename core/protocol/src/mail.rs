@@ -1,7 +1,9 @@
-//! What reporters and editors ask an inbox about *parcels*: sealed items, replies, and editors' word that they have an item.
+//! What reporters and editors ask an inbox about *parcels*: sealed items, keys to them, replies, and editors' word that they have an item.
 //!
 //! A parcel is an ordinary file of the inbox, whose name is its [`Label`]. So stores, refills, backups and the roll keep it
 //! like any other. A connection starts with a mark each way, and then carries asks one way and their answers the other.
+
+pub mod lock;
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -90,6 +92,8 @@ pub enum Kind {
     Reply,
     /// An empty file. It is on a shelf that only the item's seal names, and so shows that an editor has opened that.
     Fetched,
+    /// It opens one parcel of an item for one holder, and is on a shelf that [says which](Held::key_label).
+    Key,
 }
 
 /// All that a store knows of a parcel, besides its size.
@@ -100,7 +104,8 @@ pub struct Label {
     pub shelf: Shelf,
 }
 
-const KINDS: [(Kind, &str); 3] = [(Kind::Item, "item"), (Kind::Reply, "reply"), (Kind::Fetched, "fetched")];
+const KINDS: [(Kind, &str); 4] =
+    [(Kind::Item, "item"), (Kind::Reply, "reply"), (Kind::Fetched, "fetched"), (Kind::Key, "key")];
 
 impl fmt::Display for Label {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -147,7 +152,7 @@ impl Held {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Search {
-    /// These items or replies, and the word that they were fetched.
+    /// These items or replies, the keys to them, and the word that they were fetched.
     Items(Vec<ItemId>),
     /// The replies in one reporter's mailbox.
     Mailbox(ShelfKey),
@@ -158,12 +163,13 @@ pub enum Search {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ask {
     List(Search),
-    /// A span of a reply, from this offset.
+    /// A span of a reply or a key, from this offset.
     Read {
         file: UploadId,
         offset: u64,
     },
-    /// Has every copy of a parcel read through, so that a damaged one is no longer listed or served.
+    /// Has every copy of a parcel read through, so that a damaged one is no longer listed or served. It fails as
+    /// [`Failure::Removed`] for a parcel that was removed on purpose.
     Inspect(UploadId),
     /// For editors: stores a span of a parcel that is not an item. It may be repeated.
     Put {
@@ -181,6 +187,11 @@ pub enum Ask {
         story: Shelf,
         file: UploadId,
         offset: u64,
+    },
+    /// For editors and their spares: the [`lock`] of an item of this story.
+    ReadLock {
+        story: Shelf,
+        file: UploadId,
     },
     /// For the endpoint alone: the log has saved a record of this session.
     NoteAttempt(Attempt),
@@ -220,7 +231,7 @@ pub enum Failure {
     Refused(String),
     #[error("the service does not answer like an inbox")]
     Garbled,
-    #[error("the bureau has removed this reply on purpose")]
+    #[error("the bureau has removed it on purpose")]
     Removed,
 }
 
@@ -236,12 +247,26 @@ impl Ask {
         match self {
             Self::List(Search::Stories(asked)) => asked.as_ref().map_or(given.is_none(), |it| it.iter().all(edits)),
             Self::Put { story, label, .. } => label.kind != Kind::Item && edits(story),
-            Self::ReadItem { story, .. } => edits(story),
+            Self::ReadItem { story, .. } | Self::ReadLock { story, .. } => edits(story),
             Self::NoteAttempt(_) => false,
             // As at the witnesses, it takes the item's mark.
             Self::Attempts(_) => true,
             Self::List(Search::Items(_) | Search::Mailbox(_)) | Self::Read { .. } | Self::Inspect(_) => true,
         }
+    }
+
+    /// A spare may do what handing over takes. That shows it no content.
+    pub fn is_for_spare_of(&self, stories: Option<&[String]>) -> bool {
+        let is_handing = match self {
+            Self::Put { label, .. } => label.kind == Kind::Key,
+            other => matches!(other, Self::List(_) | Self::Read { .. } | Self::Inspect(_) | Self::ReadLock { .. }),
+        };
+        is_handing && self.is_for_editor_of(stories)
+    }
+
+    /// Stores a [key](Kind::Key) to an item of this story.
+    pub fn put_key(story: Shelf, label: Label, bytes: Vec<u8>) -> Self {
+        Self::Put { story, label, size: bytes.len() as u64, sha256: Hash::of_parts(&[&bytes]), offset: 0, bytes }
     }
 }
 
@@ -317,5 +342,11 @@ mod tests {
         assert!(asks.iter().all(|ask| ask.is_for_editor_of(None) != matches!(ask, Ask::NoteAttempt(_))));
         assert!(!put(Kind::Item, "harbour").is_for_editor_of(None));
         assert!(!asks.iter().any(Ask::is_for_reporters));
+
+        let lock = |story| Ask::ReadLock { story: Shelf::of_story(story), file: UploadId([3; 16]) };
+        let spares = [list(Some(&["harbour"])), lock("harbour"), put(Kind::Key, "harbour")];
+        let asks =
+            [&spares[..], &asks, &[lock("mine"), put(Kind::Key, "mine"), put(Kind::Fetched, "harbour")]].concat();
+        assert!(asks.iter().all(|ask| ask.is_for_spare_of(Some(&given)) == spares.contains(ask)));
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::io;
 
-use alibi_protocol::mail::{self, Answer, Ask, Failure, Kind, Label, MAX_ANSWER_BYTES, Search, Shelf};
+use alibi_protocol::mail::{self, Answer, Ask, Failure, Kind, Label, MAX_ANSWER_BYTES, Search, Shelf, lock};
 use alibi_protocol::upload::{self, Manifest, PIECE_BYTES, frame};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -28,6 +28,12 @@ impl Store {
             }
             Ask::ReadItem { story, file, offset } => {
                 self.parcels.read(file, offset, |it| it.shelf == story).map(Answer::Bytes)
+            }
+            Ask::ReadLock { story, file } => {
+                self.parcels.read_lock(file, |it| it.kind == Kind::Item && it.shelf == story).map(Answer::Bytes)
+            }
+            Ask::Put { label, size, .. } if label.kind == Kind::Key && size > lock::MAX_KEY_BYTES => {
+                Err(Failure::Refused("it is too long for a key".into()))
             }
             Ask::Inspect(file) => self.parcels.inspect(file).map(|()| Answer::Inspected),
             Ask::NoteAttempt(attempt) => self
@@ -69,7 +75,7 @@ impl Store {
     fn check_story(&self, label: Label, story: Shelf) -> Result<(), Failure> {
         match label.kind {
             Kind::Reply => Ok(()),
-            Kind::Fetched => self.parcels.expect(Label { kind: Kind::Item, id: label.id, shelf: story }),
+            Kind::Fetched | Kind::Key => self.parcels.expect(Label { kind: Kind::Item, id: label.id, shelf: story }),
             Kind::Item => Err(Failure::Refused("only reporters send items".into())),
         }
     }
@@ -134,7 +140,8 @@ mod tests {
         for story in [Shelf::of_story("sport"), shelf] {
             let (label, sha256) = (Label { kind: Kind::Fetched, id, shelf: Shelf([2; 16]) }, Hash::of_parts(&[]));
             let put = Ask::Put { story, label, size: 0, sha256, offset, bytes: Vec::new() };
-            assert_eq!([Ask::ReadItem { story, file, offset }, put].map(is_answered), [story == shelf; 2]);
+            let key = Ask::put_key(story, Label { kind: Kind::Key, ..label }, vec![1; 200]);
+            assert_eq!([Ask::ReadItem { story, file, offset }, put, key].map(is_answered), [story == shelf; 3]);
         }
     }
 

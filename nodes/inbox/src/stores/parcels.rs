@@ -4,9 +4,12 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use alibi_base::Hash;
+use alibi_protocol::mail::lock::{TRAILER_BYTES, cover_by, lock_of};
 use alibi_protocol::mail::{Failure, Held, Kind, Label, SPAN_BYTES, editors_file};
 use alibi_protocol::upload::{Manifest, UploadId};
 use parking_lot::Mutex;
@@ -75,11 +78,34 @@ impl Parcels {
 
     /// The reader checks the bytes, by the parcel's seal.
     pub fn read(&self, file: UploadId, offset: u64, may_read: impl Fn(&Label) -> bool) -> Result<Vec<u8>, Failure> {
+        self.read_any(file, may_read, move |size, span| {
+            span(offset.min(size)..offset.saturating_add(SPAN_BYTES).min(size))
+        })
+    }
+
+    /// Its reader could not tell a damaged lock from somebody else's, so the whole cover is checked here.
+    pub fn read_lock(&self, file: UploadId, may_read: impl Fn(&Label) -> bool) -> Result<Vec<u8>, Failure> {
+        self.read_any(file, may_read, |size, span| {
+            let trailer = span(size.saturating_sub(TRAILER_BYTES as u64)..size)?.try_into().ok();
+            let (place, hash) = trailer.and_then(|it| cover_by(&it, size)).ok_or(io::ErrorKind::InvalidData)?;
+            let cover = span(place)?;
+            let lock = lock_of(&cover).filter(|_| Hash::of_parts(&[&cover]) == hash);
+            Ok(lock.ok_or(io::ErrorKind::InvalidData)?.to_vec())
+        })
+    }
+
+    /// Gives `read` the size of one copy after another, and a way to read it.
+    fn read_any(
+        &self,
+        file: UploadId,
+        may_read: impl Fn(&Label) -> bool,
+        read: impl Fn(u64, &dyn Fn(Range<u64>) -> io::Result<Vec<u8>>) -> io::Result<Vec<u8>> + Copy + Send + Sync + 'static,
+    ) -> Result<Vec<u8>, Failure> {
         let copies = Some(self.find(file)?).filter(|it| may_read(&it[0].1.held.label)).ok_or(Failure::NotYours)?;
         let read_from = |(store, parcel): (usize, Arc<Parcel>)| {
             let read = move |member: &Member| {
-                let span = offset.min(parcel.held.size)..offset.saturating_add(SPAN_BYTES).min(parcel.held.size);
-                let read = member.medium.read_span(&parcel.name.path(&parcel.manifest), span);
+                let path = parcel.name.path(&parcel.manifest);
+                let read = read(parcel.held.size, &|span| member.medium.read_span(&path, span));
                 read.inspect_err(|_| _ = member.inspect(&parcel.name))
             };
             self.stores.ask_one(store, Wait::SPAN, read).ok()
@@ -91,7 +117,7 @@ impl Parcels {
     }
 
     pub fn inspect(&self, file: UploadId) -> Result<(), Failure> {
-        let copies = self.find(file)?;
+        let copies = self.find(file).map_err(|why| if self.was_removed(file) { Failure::Removed } else { why })?;
         self.stores.ask(Wait::READING, move |index, member| {
             copies.iter().filter(|(store, _)| *store == index).for_each(|(_, parcel)| _ = member.inspect(&parcel.name));
             Ok(())
