@@ -123,54 +123,55 @@ fn names_that_read_the_same_are_one_persons() {
 }
 
 #[test]
-fn a_pipe_into_post_is_never_dropped_and_a_scripts_own_input_is_left_alone() {
+fn input_that_no_argument_names_is_refused_whoever_gave_it_unless_she_says_that_it_is_not_meant() {
     let network = Network::start();
     network.join("ana");
-    fs::write(network.path("photo"), "a photo").unwrap();
-    let post = "post --home ana --story harbour --later photo";
+    network.run(&["admin", "add-editor", "edna", "--story", "harbour", "--out", "edna"]).ok();
+    let area = r#"{"type":"Polygon","coordinates":[[[0,0],[1,0],[1,1],[0,0]]]}"#;
+    for (name, text) in [("photo", "a photo"), ("list", "1\n2\n3\n"), ("empty", ""), ("area", area)] {
+        fs::write(network.path(name), text).unwrap();
+    }
     let shell = |script: &str| {
+        let script = script.replace("POST", "\"$0\" post --home ana --story harbour --later");
         let mut shell = std::process::Command::new("sh");
-        shell.args(["-c", &script.replace("POST", &format!("\"$0\" {post}")), env!("CARGO_BIN_EXE_alibi")]);
+        shell.args(["-c", &script, env!("CARGO_BIN_EXE_alibi")]).env_remove("ALIBI_NO_INPUT");
         Ran::from(shell.current_dir(network.path("")).output().unwrap())
     };
-    // The file is a sign that the pipe has its bytes, however busy the machine is.
-    let piped = "{ echo news; : > sent; } | { until [ -e sent ]; do sleep 0.01; done; rm sent; exec POST";
-    for rest in ["; }", " -m caption; }"] {
-        shell(&format!("{piped}{rest}")).fails(2, "would not be sent");
+    for script in [
+        "echo news | POST photo",
+        "echo news | POST -m caption",
+        "echo news | timeout 600 POST photo",
+        "{ until [ -e ended ]; do sleep 0.01; done; } | { POST photo; code=$?; : >ended; exit $code; }",
+        "POST photo <<END\nnews\nEND",
+        "POST photo </proc/version",
+        "cat list | while read -r line; do POST photo || exit; done",
+        "{ cat >/dev/null; POST photo; } <list",
+        "echo news | ALIBI_NO_INPUT=0 POST photo",
+        "echo news | timeout 600 \"$0\" desk reply --home edna abcdef thanks",
+    ] {
+        shell(script).fails(2, "</dev/null or --no-input, or set ALIBI_NO_INPUT=1");
     }
+    let (socket, _other) = std::os::unix::net::UnixStream::pair().unwrap();
+    let mut post = network.command(&["post", "--home", "ana", "--story", "harbour", "--later", "photo"]);
+    Ran::from(post.stdin(std::os::fd::OwnedFd::from(socket)).output().unwrap()).fails(2, "would not be sent");
+    shell("POST --no-input <list").fails(2, "neither a message nor a file");
     assert!(!network.path("ana/outbox").exists());
-    shell(&format!("{piped} -m -; }}")).ok();
-    shell("true | POST").ok();
-    let looped = shell("printf '1\\n2\\n3\\n' | while read -r line; do id=$(POST -m caption) && echo $line; done");
-    assert!(looped.err.contains("Standard input is not sent"), "{looped:?}");
-    assert_eq!(looped.ok(), "1\n2\n3\n");
-    let (pipe, _silent_writer) = std::io::pipe().unwrap();
-    let silent = Ran::from(network.command(&Vec::from_iter(post.split(' '))).stdin(pipe).output().unwrap());
-    assert!(silent.err.contains("Standard input is not sent"), "{silent:?}");
-    silent.ok();
-}
 
-/// Whether `post` refuses a message that this wrapper is given on a pipe, at once or once `post` has spoken.
-fn refuses_a_pipe(wrapper: &str, is_late: bool) -> bool {
-    let network = Network::start();
-    network.join("ana");
-    fs::write(network.path("photo"), "a photo").unwrap();
-    let wait = if is_late { "until [ -s said ]; do sleep 0.01; done;" } else { "" };
-    let post = "post --home ana --story harbour --later photo";
-    let script = format!("{{ {wait} echo news; }} | {wrapper} \"$0\" {post} >said 2>&1");
-    let mut shell = std::process::Command::new("sh");
-    let ended = shell.args(["-c", &script, env!("CARGO_BIN_EXE_alibi")]).current_dir(network.path("")).status();
-    !ended.unwrap().success()
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_post_refuses_a_pipe_that_is_slow_to_begin() {
-    assert!(refuses_a_pipe("", true), "a known issue");
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_post_refuses_a_pipe_behind_a_wrapper() {
-    assert!(refuses_a_pipe("timeout 600", false), "a known issue");
+    for script in [
+        "echo news | POST",
+        "echo news | POST photo -m -",
+        "echo news | POST photo /dev/stdin",
+        "true | { cat; POST photo; }",
+        "POST photo <photo",
+        "POST photo <empty",
+        "POST photo --never-area /dev/stdin <area",
+    ] {
+        shell(script).ok();
+    }
+    for post in ["POST photo </dev/null", "POST photo --no-input", "ALIBI_NO_INPUT=1 POST photo"] {
+        assert_eq!(
+            shell(&format!("cat list | while read -r line; do id=$({post}) && echo $line; done")).ok(),
+            "1\n2\n3\n"
+        );
+    }
 }

@@ -1,14 +1,12 @@
 //! Reading the folder of an item that was fetched.
 
-use std::io::Read;
 use std::path::{Component, Path, PathBuf};
 
 use alibi_protocol::mail::ItemId;
-use alibi_protocol::upload::measure;
 use alibi_records::receipts::{Attempts, Content};
 use alibi_records::word::Word;
-use alibi_verify::{Certificate, Certified, Uncertified, heed_disowned};
-use anyhow::{Context, ensure};
+use alibi_verify::{Certificate, Certified, Contents, Found, Uncertified, heed_disowned};
+use anyhow::{Context, bail, ensure};
 use serde::Serialize;
 
 use crate::Desk;
@@ -71,12 +69,17 @@ impl Folder {
         self.facts(certified.word).map(|facts| read(certified, facts))
     }
 
-    /// Fails where `alibi verify --file` would. Otherwise it gives the file's path in the item.
-    pub fn verify(&self, name: &str, file: impl Read) -> anyhow::Result<String> {
-        let (name, measured) = (alibi_parcel::as_posted(name.as_ref()), measure(file)?);
+    /// Fails where `alibi verify --file` would. Otherwise it gives the path in the item that `find` has found.
+    pub fn verify(&self, find: impl FnOnce(&Contents) -> Found<'_>) -> anyhow::Result<String> {
         self.certified(|certified, facts| {
-            let found = certified.find(name.as_os_str(), measured, &self.path)?.context("It FAILS")?;
-            let path = found.context("It FAILS: it is none of the item's files, or not the one of that name")?;
+            let path = match find(&certified.contents(&self.path)?.context("It FAILS")?) {
+                Found::Is(path) => path.to_owned(),
+                Found::Perhaps(path) => bail!(
+                    "It FAILS under that name. It has the bytes of {path:?}, but may be another file that was emptied or \
+                     overwritten"
+                ),
+                Found::Not => bail!("It FAILS: it is none of the item's files, or not the one of that name"),
+            };
             ensure!(
                 facts.content_proved,
                 "It FAILS: it is the item's, but not all of the content is shown to be Proved"

@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 use std::ffi::OsStr;
-use std::path::{Path, PathBuf};
 
 use crate::{MAX_PATHS_BYTES, MOST_ENTRIES};
 
@@ -29,9 +28,9 @@ pub fn name_as_text(name: &OsStr) -> String {
     name.as_encoded_bytes().utf8_chunks().map(|chunk| chunk.valid().to_owned() + &escaped(chunk.invalid())).collect()
 }
 
-/// The same path, with the name that an item gives to its file.
-pub fn as_posted(path: &Path) -> PathBuf {
-    path.file_name().map_or(path.into(), |name| path.with_file_name(take(&name_as_text(name), &mut HashSet::new())))
+/// The name that an item gives to a file that has this one.
+pub fn as_posted(name: &OsStr) -> String {
+    take(&name_as_text(name), &mut HashSet::new())
 }
 
 pub type Take = fn(&str, &mut HashSet<String>) -> String;

@@ -2,11 +2,10 @@
 //!
 //! The item's tag ties the two together. She signs it with the files' hashes, and with each session that carries them.
 
-use std::ffi::OsStr;
 use std::fmt;
 use std::path::Path;
 
-use alibi_base::{BadInput, Hash, files};
+use alibi_base::{BadInput, files};
 use alibi_proof::{Borders, Reason};
 use alibi_records::footing::Footing;
 use alibi_records::item::{Listed, Statement};
@@ -16,6 +15,7 @@ use alibi_records::{Disowned, Network};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::Contents;
 use crate::times::{describe_stage, name_stages};
 
 const FORMAT: u32 = 1;
@@ -168,33 +168,11 @@ impl Certified<'_> {
         Ok(self)
     }
 
-    /// The path that the item gives to a file with this size and hash. `folder` has the list, if the certificate lacks it.
-    ///
-    /// A file may have been renamed, unless it is empty or its `name` is one of the item's. So one that was emptied, or
-    /// overwritten with another, does not pass for that other. One that lies where the item has a file must be that very file.
-    pub fn find(
-        &self,
-        name: &OsStr,
-        file: (u64, Hash),
-        folder: &Path,
-    ) -> Result<Result<Option<String>, Uncertified>, BadInput> {
+    /// `folder` has the list, if the certificate lacks it.
+    pub fn contents(&self, folder: &Path) -> Result<Result<Contents, Uncertified>, BadInput> {
         let Certificate { statement, files, .. } = self.certificate;
         let files = files.clone().map_or_else(|| Listing::read(folder).map(|listing| listing.files), Ok)?;
-        let given = Path::new(name);
-        let places = files.iter().map(|listed| &listed.path).filter(|path| path.contains('/') && given.ends_with(path));
-        let place = places.max_by_key(|path| path.len()).map(Path::new);
-        let root = place.and_then(|place| given.ancestors().nth(place.iter().count())).map(|root| folder.join(root));
-        let is_namesake = |listed: &Listed| {
-            let path = Path::new(&listed.path);
-            let Some((place, root)) = place.zip(root.as_ref()) else { return path.file_name() == given.file_name() };
-            // A folder that she sent may be called `files` too, and her originals there lie in no item.
-            let is_in_item = || root.join(Certificate::FILE).exists() || root.join(path).exists();
-            path == place || path.ends_with(place) && !is_in_item()
-        };
-        let may_be_renamed = file.0 > 0 && !files.iter().any(is_namesake);
-        let mut candidates = files.iter().filter(|listed| may_be_renamed || is_namesake(listed));
-        let path = candidates.find(|listed| (listed.size, listed.sha256) == file).map(|listed| listed.path.clone());
-        Ok(statement.lists(&files).then_some(path).ok_or(Uncertified::OtherFiles))
+        Ok(if statement.lists(&files) { Ok(Contents(files)) } else { Err(Uncertified::OtherFiles) })
     }
 }
 

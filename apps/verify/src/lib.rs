@@ -6,6 +6,7 @@
 
 mod bundle;
 mod certificate;
+mod contents;
 mod offline;
 mod outcome;
 mod report;
@@ -16,6 +17,7 @@ mod tolerance;
 
 pub use bundle::{Bundle, Sealed};
 pub use certificate::{Certificate, Certified, Listing, Uncertified, describe_facts, heed_disowned};
+pub use contents::{Contents, Found, Measure};
 pub use offline::{Checked, LaterPermit, Trust, verify_file, verify_with};
 pub use outcome::{Assessor, Miss, Outcome};
 pub use report::{Fault, Finding, NOT_SHOWN, Question, Report, released_rule};

@@ -73,6 +73,8 @@ pub enum Task {
         /// The bureau at which it waits for her [default: the item's]
         #[arg(long, value_name = "NAME")]
         bureau: Option<String>,
+        #[command(flatten)]
+        input: letters::InputArgs,
     },
     /// Have `fetch` no longer fail for an item that is missing or does not open
     Dismiss {
@@ -114,9 +116,9 @@ pub fn run(Command::Desk { task }: Command) -> anyhow::Result<ExitCode> {
             runtime.block_on(serve(app, server, program.as_deref()))?;
         }
         Task::Fetch { editor, out, json } => runtime.block_on(fetch(&editor, &out, json))?,
-        Task::Reply { editor, item, text, paths, bureau } => {
+        Task::Reply { editor, item, text, paths, bureau, input } => {
             let (desk, home) = editor.open()?;
-            let sources = letters::gather(Some(&text), &paths, &home)?;
+            let sources = input.gather(Some(&text), &paths, &[], &home)?;
             let replied = runtime.block_on(desk.reply(&item, sources, bureau.as_deref()))?;
             let (sender, bureau) = (plain(&replied.item.sender), plain(&replied.bureau));
             println!("The reply is sealed to {sender} alone, and stored at the bureau {bureau} for her to fetch.");

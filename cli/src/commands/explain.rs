@@ -53,7 +53,7 @@ pub struct PolicyArgs {
     only: Vec<String>,
     /// A GeoJSON file of polygons that no payload may touch
     #[arg(long, value_name = "FILE", help_heading = "Policy")]
-    never_area: Vec<PathBuf>,
+    pub never_area: Vec<PathBuf>,
     /// No country may carry both the entry leg and the exit leg
     #[arg(long, help_heading = "Policy")]
     never_twice: bool,

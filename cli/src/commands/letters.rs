@@ -7,30 +7,44 @@ use alibi_base::{BadInput, Home};
 use alibi_parcel::{EMPTY_PIPE, MAX_MESSAGE_BYTES, Sources};
 use indicatif::{DecimalBytes, HumanCount};
 
-use super::strays::{self, Pipes, Unread};
+use super::strays::{self, Input};
 
-const UNREAD: &str = "what is on standard input would not be sent: give - as the message, or name /dev/stdin or the file \
-                      beside the others. To leave it out, add </dev/null";
+const UNREAD: &str = "what is on standard input would not be sent. To send it, give - as the message, or name /dev/stdin \
+                      beside the files. To leave it out, as in a loop or under ssh, add </dev/null or --no-input, or set \
+                      ALIBI_NO_INPUT=1";
 
-/// The message is on standard input if it is `-`, or if nothing at all was given.
-pub fn gather(message: Option<&str>, paths: &[PathBuf], home: &Home) -> Result<Sources, BadInput> {
-    let mut bytes = message.unwrap_or_default().as_bytes().to_vec();
-    if message == Some("-") || message.is_none() && paths.is_empty() {
-        bytes.clear();
-        stdin().take(MAX_MESSAGE_BYTES as u64 + 1).read_to_end(&mut bytes).map_err(BadInput::new)?;
-        if bytes.is_empty() && message.is_some() {
-            return Err(BadInput(format!("standard input: {EMPTY_PIPE}")));
-        }
-    } else {
-        match strays::input_beside(paths, Pipes::Own).map_err(BadInput::new)? {
-            Unread::Something => return Err(BadInput::new(UNREAD)),
-            Unread::Perhaps => {
-                eprintln!("Standard input is not sent; give - as the message to send it.")
+#[derive(clap::Args)]
+pub struct InputArgs {
+    /// Standard input is not meant to be sent, as in a loop or under ssh; ALIBI_NO_INPUT=1 says the same
+    #[arg(long)]
+    no_input: bool,
+}
+
+impl InputArgs {
+    /// The message is on standard input if it is `-`, or if nothing at all was given. Other options read `also_read`.
+    pub fn gather(
+        &self,
+        message: Option<&str>,
+        paths: &[PathBuf],
+        also_read: &[PathBuf],
+        home: &Home,
+    ) -> Result<Sources, BadInput> {
+        let mut bytes = message.unwrap_or_default().as_bytes().to_vec();
+        if message == Some("-") || message.is_none() && paths.is_empty() && !self.no_input {
+            bytes.clear();
+            stdin().take(MAX_MESSAGE_BYTES as u64 + 1).read_to_end(&mut bytes).map_err(BadInput::new)?;
+            if bytes.is_empty() && message.is_some() {
+                return Err(BadInput(format!("standard input: {EMPTY_PIPE}")));
             }
-            Unread::Nothing => {}
+        } else if !self.no_input && std::env::var_os("ALIBI_NO_INPUT").is_none_or(|value| value != "1") {
+            let input = Input::look().map_err(BadInput::new)?;
+            let is_named = paths.iter().chain(also_read).any(|path| input.is_at(path));
+            if !is_named && (input.is_file_with_bytes() || input.is_live_pipe().map_err(BadInput::new)?) {
+                return Err(BadInput::new(UNREAD));
+            }
         }
+        Sources::gather(bytes, paths, home)
     }
-    Sources::gather(bytes, paths, home)
 }
 
 /// A message may begin with a hyphen, but a missing one must not be made up of the option after it.

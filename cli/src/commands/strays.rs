@@ -1,11 +1,10 @@
 //! Words and input that may not be what their sender meant to send. Every command that sends has these guards.
 
 use std::ffi::OsStr;
-use std::fs::{File, Metadata, metadata};
-use std::io::{Seek, stdin};
+use std::fs::{File, Metadata};
+use std::io::{self, Seek, stdin};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
-use std::os::unix::process::parent_id;
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use alibi_base::BadInput;
@@ -64,42 +63,37 @@ pub fn check_paths(paths: &[PathBuf], policy: &PolicyArgs) -> Result<(), BadInpu
     doubt.map_or(Ok(()), |doubt| Err(BadInput(format!("{doubt}, and not something to send: {advice}"))))
 }
 
-/// What standard input has that a command would leave unread.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Unread {
-    Nothing,
-    /// It may be feeding a loop around this command, or may never come.
-    Perhaps,
-    Something,
+/// Standard input, for a command that will not read it. No byte is ever taken from it, since it may be feeding a loop.
+pub struct Input {
+    file: File,
+    about: Metadata,
 }
 
-/// Which pipes to wait for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Pipes {
-    None,
-    /// One that is not the input of the program that started this one, as a loop's or a script's is.
-    Own,
-    All,
-}
+impl Input {
+    pub fn look() -> io::Result<Self> {
+        let file = File::from(stdin().as_fd().try_clone_to_owned()?);
+        Ok(Self { about: file.metadata()?, file })
+    }
 
-/// What standard input has that none of these paths would read. A file that has been read from is a loop's.
-pub fn input_beside(paths: &[PathBuf], pipes: Pipes) -> std::io::Result<Unread> {
-    let mut input = File::from(stdin().as_fd().try_clone_to_owned()?);
-    let about = input.metadata()?;
-    let is_it = |other: Metadata| (other.dev(), other.ino()) == (about.dev(), about.ino());
-    if paths.iter().flat_map(|path| path.metadata()).any(is_it) {
-        return Ok(Unread::Nothing);
+    pub fn is_at(&self, path: &Path) -> bool {
+        path.metadata().is_ok_and(|other| (other.dev(), other.ino()) == (self.about.dev(), self.about.ino()))
     }
-    if (about.file_type().is_fifo() || about.file_type().is_socket()) && pipes != Pipes::None {
-        let is_own = pipes == Pipes::All || metadata(format!("/proc/{}/fd/0", parent_id())).is_ok_and(|it| !is_it(it));
-        let is_silent = is_own && poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&PIPE_PATIENCE))? == 0;
-        // A listening socket has no count of bytes.
-        return Ok(match (ioctl_fionread(&input).is_ok_and(|bytes| bytes > 0), is_own) {
-            (true, true) => Unread::Something,
-            (false, _) if !is_silent => Unread::Nothing,
-            _ => Unread::Perhaps,
-        });
+
+    /// Whether it is a pipe or socket that is not both closed and empty.
+    pub fn is_live_pipe(&self) -> io::Result<bool> {
+        if !self.about.file_type().is_fifo() && !self.about.file_type().is_socket() {
+            return Ok(false);
+        }
+        let is_silent = poll(&mut [PollFd::new(&self.file, PollFlags::IN)], Some(&PIPE_PATIENCE))? == 0;
+        Ok(is_silent || ioctl_fionread(&self.file) != Ok(0))
     }
-    let is_unread = about.is_file() && about.len() > 0 && input.stream_position()? == 0;
-    Ok(if is_unread { Unread::Something } else { Unread::Nothing })
+
+    /// The size of a file under `/proc` says nothing.
+    pub fn is_file_with_bytes(&self) -> bool {
+        self.about.is_file() && self.file.read_at(&mut [0], 0).is_ok_and(|bytes| bytes > 0)
+    }
+
+    pub fn is_at_start(&mut self) -> io::Result<bool> {
+        Ok(self.file.stream_position()? == 0)
+    }
 }

@@ -9,7 +9,7 @@ use alibi_records::{Disowned, Network};
 use crate::{Newsroom, STORY};
 
 #[test]
-fn each_of_two_posted_files_with_one_name_passes_under_it_and_one_with_a_like_name_does_not() {
+fn each_of_two_posted_files_with_one_name_passes_as_itself_and_neither_passes_once_it_is_overwritten() {
     let (room, paths) = (Newsroom::start(), ["one/a.jpg", "two/a.jpg", "two/a (2).jpg"]);
     for path in paths {
         fs::create_dir_all(room.path(&path[..3])).and_then(|()| fs::write(room.path(path), path)).unwrap();
@@ -18,11 +18,21 @@ fn each_of_two_posted_files_with_one_name_passes_under_it_and_one_with_a_like_na
     let certificate = format!("edna-items/{}/certificate.json", room.network.run(&post).ok().trim());
     room.tend_outbox();
     room.until("desk fetch --home edna --out edna-items", |told| told["items"][0]["facts"]["content"] == "proved");
-    let verify =
-        |path| room.network.run(&["verify", &certificate, "--network", "edna/network.toml", "--file", path]).code;
-    assert_eq!(paths.map(verify), [Some(0); 3]);
+    let verify = |path, more: &[&str]| {
+        room.network.run(&[&["verify", &certificate, "--network", "edna/network.toml", "--file", path], more].concat())
+    };
+    let listed = ["files/a.jpg", "files/a.jpg (2)/a.jpg", "files/a (2).jpg"];
+    let as_listed = || [0, 1, 2].map(|it| verify(paths[it], &["--as", listed[it]]).code.unwrap());
+    verify(paths[0], &[]).fails(2, "give --as files/a.jpg");
+    verify(paths[1], &[]).fails(2, "give --as 'files/a.jpg (2)/a.jpg'");
+    verify(paths[2], &[]).ok();
+    assert_eq!(as_listed(), [0; 3]);
+    verify(paths[0], &["--as", listed[0], "--file", paths[1], "--as", listed[1]]).ok();
+    verify(paths[0], &["--as", listed[0], "--file", paths[1]]).fails(2, "one --as for each");
+    verify(paths[0], &["--as", "a.jpg"]).fails(2, "the item has no \"a.jpg\"");
+    verify(paths[0], &["--file", "edna/network.toml"]).fails(1, "network.toml FAILS");
     fs::write(room.path(paths[1]), paths[2]).and_then(|()| fs::write(room.path(paths[2]), paths[1])).unwrap();
-    assert_eq!(paths.map(verify), [0, 1, 1].map(Some));
+    assert_eq!((as_listed(), paths.map(|path| verify(path, &[]).code.unwrap())), ([0, 1, 1], [2; 3]));
 }
 
 #[test]
@@ -56,12 +66,21 @@ fn a_posted_folder_called_files_is_not_taken_for_the_items_own() {
     let item = format!("edna-items/{}", room.seal("a.pdf files"));
     room.tend_outbox();
     room.until("desk fetch --home edna --out edna-items", |told| told["items"][0]["facts"]["content"] == "proved");
-    let verify =
-        |path| room.run(&format!("verify {item}/certificate.json --network edna/network.toml --file {path}")).code;
+    let verify = |path: &str| {
+        room.run(&format!("verify {item}/certificate.json --network edna/network.toml --file {path}")).code.unwrap()
+    };
+    std::os::unix::fs::symlink(room.path(&item).join("files"), room.path("link")).unwrap();
     let (outer, inner) = (format!("{item}/files/a.pdf"), format!("{item}/files/files/a.pdf"));
-    assert_eq!(["a.pdf", "files/a.pdf", &outer, &inner].map(verify), [Some(0); 4]);
-    fs::write(room.path(&outer), "inner").and_then(|()| fs::write(room.path(&inner), "outer")).unwrap();
-    assert_eq!([&*outer, &inner].map(verify), [Some(1); 2]);
+    let own = [&*outer, &inner, "link/a.pdf", &format!("{item}/files/files/../a.pdf")];
+    assert_eq!(own.map(verify), [0; 4]);
+    assert_eq!(["a.pdf", "files/a.pdf"].map(verify), [2; 2]);
+    assert_eq!(["a.pdf --as files/a.pdf", "files/a.pdf --as files/files/a.pdf"].map(verify), [0; 2]);
+    fs::write(room.path(&inner), "outer").and_then(|()| fs::remove_file(room.path(&outer))).unwrap();
+    std::os::unix::fs::symlink(room.path("files/a.pdf"), room.path(&outer)).unwrap();
+    assert_eq!(own.map(verify), [1; 4]);
+    let [added, beside] = ["files/added", "copy"].map(|name| format!("{item}/{name}"));
+    [&added, &beside].iter().for_each(|path| fs::write(room.path(path), "outer").unwrap());
+    assert_eq!([&*added, &beside].map(verify), [1, 0]);
 }
 
 #[test]
@@ -75,5 +94,5 @@ fn an_original_whose_name_the_item_had_to_change_passes_even_if_it_is_empty_and_
     let verify = |path| room.run(&format!("verify {certificate} --network edna/network.toml --file {path}")).code;
     assert_eq!([empty, other].map(verify), [Some(0); 2]);
     fs::copy(room.path(other), room.path(empty)).unwrap();
-    assert_eq!(verify(empty), Some(1));
+    assert_eq!([empty, &format!("{empty} --as files/a_b")].map(verify), [2, 1].map(Some));
 }

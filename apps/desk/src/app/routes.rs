@@ -5,8 +5,9 @@ use std::io::{self, BufRead};
 use std::sync::Arc;
 
 use alibi_base::Hash;
-use alibi_parcel::{Draft, MESSAGE, Sources};
+use alibi_parcel::{Draft, MESSAGE, Sources, as_posted};
 use alibi_protocol::mail::ItemId;
+use alibi_protocol::upload::measure;
 use alibi_records::item::Listed;
 use alibi_verify::Listing;
 use alibi_web::{Answer, assets, download, live};
@@ -94,12 +95,20 @@ async fn give_file(State(app): Shared, Path((id, path)): Path<(ItemId, String)>)
 
 async fn verify_own(State(app): Shared, Path((id, path)): Path<(ItemId, String)>) -> Answer<Json<String>> {
     let folder = app.folder(id)?;
-    Ok(Json(spawn_blocking(move || folder.verify(&path, File::open(inside(&folder.path, &path)?)?)).await??))
+    let verify = move || {
+        let file = measure(File::open(inside(&folder.path, &path)?)?)?;
+        folder.verify(|contents| contents.at(&path, file))
+    };
+    Ok(Json(spawn_blocking(verify).await??))
 }
 
 async fn verify_copy(State(app): Shared, Path((id, name)): Path<(ItemId, String)>, body: Body) -> Answer<Json<String>> {
     let file = reader(body);
-    Ok(Json(spawn_blocking(move || app.folder(id)?.verify(&name, file)).await??))
+    let verify = move || {
+        let file = measure(file)?;
+        app.folder(id)?.verify(|contents| contents.named(as_posted(name.as_ref()).as_ref(), file))
+    };
+    Ok(Json(spawn_blocking(verify).await??))
 }
 
 async fn reply(State(app): Shared, Path(id): Path<ItemId>, body: Body) -> Answer<Json<Replied>> {

@@ -1,4 +1,4 @@
-use alibi_base::{Identity, PublicKey};
+use alibi_base::{Hash, Identity, PublicKey};
 use alibi_proof::{Alliance, Country, Disc, Policy, Timing, Timings};
 use alibi_records::footing::Located;
 use alibi_records::receipts::tree::TreeHead;
@@ -202,26 +202,15 @@ fn a_file_is_found_in_the_certificate_or_in_the_signed_list_beside_it() {
     for files in [41, 10_000] {
         let (certificate, folder) = (certificate(files, |_| {}), tempfile::tempdir().unwrap());
         let certified = certificate.check(&network(), None).unwrap();
-        let find = |size, of: u64| certified.find("copy".as_ref(), (size, Hash::of("file", &of)), folder.path());
+        let count = || certified.contents(folder.path()).map(|signed| signed.map(|it| it.iter().count() as u64));
         let write =
             |files| std::fs::write(folder.path().join(Listing::FILE), serde_json::to_vec(&listing(files)).unwrap());
-        assert_eq!(find(40, 40).is_ok(), files == 41);
+        assert_eq!(count().is_ok(), files == 41);
         write(files).unwrap();
-        assert_eq!([find(40, 40).unwrap(), find(40, 39).unwrap()], [Ok(Some("files/40".into())), Ok(None)]);
+        assert_eq!(count().unwrap(), Ok(files));
         write(files + 1).unwrap();
-        assert!(!matches!(find(files, files), Ok(Ok(Some(_)))));
+        assert_eq!(count().unwrap(), if files == 41 { Ok(41) } else { Err(Uncertified::OtherFiles) });
     }
-}
-
-#[test]
-fn a_file_that_was_emptied_or_overwritten_does_not_pass_for_another_of_the_item() {
-    let certificate = certificate(3, |_| {});
-    let certified = certificate.check(&network(), None).unwrap();
-    let passes = |(name, size): (&str, u64)| {
-        matches!(certified.find(name.as_ref(), (size, Hash::of("file", &size)), Path::new("")), Ok(Ok(Some(_))))
-    };
-    assert_eq!([("0", 0), ("1", 1), ("copy", 1)].map(passes), [true; 3]);
-    assert_eq!([("1", 0), ("1", 2), ("copy", 0)].map(passes), [false; 3]);
 }
 
 #[test]
@@ -244,35 +233,4 @@ fn the_longest_policy_and_any_number_of_files_and_circuits_fit() {
     let length = certificate.clone().with(footing(word, 2, 15)).to_json().len();
     assert!(length < Certificate::MOST_BYTES, "{length}");
     assert!(!word.circuits.is_empty() && word.circuits.len() as u64 + word.left_out == 256);
-}
-
-/// Whether each of three files with like names passes under this one.
-fn passes(name: &str) -> [bool; 3] {
-    let file = |(size, path): (u64, &str)| Listed { path: path.into(), size, sha256: Hash::of("file", &size) };
-    let files = Vec::from([(1, "files/a.jpg"), (2, "files/a (2).jpg"), (3, "files/day/a.jpg")].map(file));
-    let statement = Statement::new(&key(2), "harbour".into(), ItemTag([3; 16]), &files);
-    let certificate = Certificate::new(Listing { statement, files }, word().sign(&key(1)));
-    let certified = certificate.check(&network(), None).unwrap();
-    [1, 2, 3].map(|size| {
-        matches!(certified.find(name.as_ref(), (size, Hash::of("file", &size)), Path::new("")), Ok(Ok(Some(_))))
-    })
-}
-
-#[test]
-fn a_file_that_was_overwritten_by_one_with_a_like_name_does_not_pass() {
-    assert_eq!(passes("card/a.jpg"), [true, false, true]);
-    assert_eq!(passes("item/files/a.jpg"), [true, false, false]);
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_the_second_original_of_one_name_passes_in_a_folder_called_files() {
-    assert!(passes("card/files/a.jpg")[2], "a known issue");
-}
-
-/// Release 0.7.0 called it `a (2).jpg`, and its list does not say that the number was added.
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_the_second_of_two_files_that_release_0_7_sent_with_one_name_passes_under_that_name() {
-    assert!(passes("card/a.jpg")[1], "a known issue");
 }

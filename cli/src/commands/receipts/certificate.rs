@@ -5,18 +5,27 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use alibi_base::{BadInput, files};
+use alibi_parcel::{FILES, MESSAGE, as_posted};
 use alibi_protocol::upload::measure;
 use alibi_records::receipts::Cosigners;
 use alibi_records::{Disowned, Network};
-use alibi_verify::Certificate;
+use alibi_verify::{Certificate, Contents, Found, Measure};
 
 use super::verify::{NO_LIST, checked_against};
+use crate::commands::letters::plain;
+
+/// A file that must be one of the item's.
+pub struct Given {
+    pub path: PathBuf,
+    /// Its path in the item, if the user has said.
+    pub listed_as: Option<String>,
+}
 
 /// Says whether it holds, shows all of the content Proved, and lists each of these files. `folder` is where it lies.
 pub fn verify(
     certificate: &Certificate,
     folder: &Path,
-    paths: &[PathBuf],
+    given: &[Given],
     network: &Network,
     disowned: Option<&Disowned>,
     cosigners: &Cosigners,
@@ -24,8 +33,8 @@ pub fn verify(
     if disowned.is_some_and(|list| !list.is_of(network)) {
         return Err(BadInput::new("the list of disowned anchors is not this network's").into());
     }
-    let read = |path: &PathBuf| File::open(path).and_then(measure).map_err(|why| files::blame(path, why));
-    let (measured, out) = (paths.iter().map(read).collect::<Result<Vec<_>, _>>()?, &mut io::stdout().lock());
+    let read = |Given { path, .. }: &Given| File::open(path).and_then(measure).map_err(|why| files::blame(path, why));
+    let (measured, out) = (given.iter().map(read).collect::<Result<Vec<_>, _>>()?, &mut io::stdout().lock());
     let certified = match certificate.check(network, disowned).and_then(|it| it.require(cosigners)) {
         Ok(certified) => certified,
         Err(why) => return Ok(writeln!(out, "The certificate FAILS: {why}.").map(|()| false)?),
@@ -39,20 +48,61 @@ pub fn verify(
         true => writeln!(out, "The certificate holds.")?,
         false => writeln!(out, "The certificate is genuine, but FAILS to show that all of the content was Proved.")?,
     }
-    for (path, file) in paths.iter().zip(measured) {
-        let found = certified.find(alibi_parcel::as_posted(&std::path::absolute(path)?).as_os_str(), file, folder)?;
-        passes &= matches!(found, Ok(Some(_)));
-        match found {
-            Ok(Some(listed)) => writeln!(out, "{} is the item's {listed:?}.", path.display())?,
-            Ok(None) => {
-                writeln!(out, "{} FAILS: it is none of the item's files, or not the one of that name.", path.display())?
+    let mut doubts = Vec::new();
+    match (!given.is_empty()).then(|| certified.contents(folder)).transpose()? {
+        None => {}
+        Some(Err(why)) => passes = writeln!(out, "Each file FAILS: {why}.").map(|()| false)?,
+        Some(Ok(contents)) => {
+            for (given, file) in given.iter().zip(measured) {
+                let path = given.path.display();
+                match given.find(&contents, file, folder) {
+                    Ok(Found::Is(listed)) => writeln!(out, "{path} is the item's {listed:?}.")?,
+                    Ok(Found::Not) => {
+                        passes = false;
+                        writeln!(out, "{path} FAILS: it is none of the item's files, or not the one of that name.")?
+                    }
+                    Ok(Found::Perhaps(listed)) => doubts.push(format!(
+                        "{path} is NOT CHECKED: it has the bytes of the item's {listed:?}, but may be another file that \
+                         was emptied or overwritten. If you mean that one, give --as {}",
+                        plain(&shlex::try_quote(listed).unwrap_or_default())
+                    )),
+                    Err(doubt) => doubts.push(format!("{path} is NOT CHECKED: {doubt}")),
+                }
             }
-            Err(why) => writeln!(out, "{} FAILS: {why}.", path.display())?,
         }
     }
+    doubts.iter().try_for_each(|doubt| writeln!(out, "{doubt}"))?;
     match disowned {
         Some(list) => writeln!(out, "{}", checked_against(&list.as_of))?,
         None => writeln!(out, "All this is as of {}. {NO_LIST}", certified.word.given_on)?,
     }
-    Ok(passes)
+    match doubts.first() {
+        Some(doubt) if passes => Err(BadInput::new(doubt).into()),
+        _ => Ok(passes),
+    }
+}
+
+impl Given {
+    fn find<'a>(&self, contents: &'a Contents, file: Measure, folder: &Path) -> Result<Found<'a>, String> {
+        match (&self.listed_as, place_in(folder, &self.path)) {
+            (Some(listed), _) if contents.iter().all(|it| it.path != *listed) => {
+                Err(format!("the item has no {listed:?}; its paths are {MESSAGE} and those that begin with {FILES}/"))
+            }
+            (Some(listed), _) => Ok(contents.at(listed, file)),
+            (None, Some(place)) => Ok(place.to_str().map_or(Found::Not, |place| contents.at(place, file))),
+            (None, None) => Ok(contents.named(as_posted(self.path.file_name().unwrap_or_default()).as_ref(), file)),
+        }
+    }
+}
+
+/// Its path from a certificate's folder, if it lies where an item keeps its files. A link there counts by its own name.
+fn place_in(folder: &Path, path: &Path) -> Option<PathBuf> {
+    let (folder, typed) = (folder.canonicalize().ok()?, std::path::absolute(path).ok()?);
+    let below = |path: &Path| {
+        let root = path.ancestors().skip(1).find(|it| it.canonicalize().is_ok_and(|it| it == folder))?;
+        let place = PathBuf::from_iter(path.strip_prefix(root).ok()?);
+        let is_an_items = place == Path::new(MESSAGE) || place.parent()?.starts_with(FILES);
+        (is_an_items && place.iter().all(|part| part != "..")).then_some(place)
+    };
+    below(&typed).or_else(|| below(&typed.parent()?.canonicalize().ok()?.join(typed.file_name()?)))
 }

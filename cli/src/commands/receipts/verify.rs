@@ -9,6 +9,8 @@ use alibi_records::receipts::{CosignerKey, Cosigners};
 use alibi_records::{Disowned, Network};
 use alibi_verify::{Certificate, Checked, LaterPermit, Sealed, Trust, released_rule, verify_with};
 
+use super::certificate::Given;
+
 const NO_PERMIT: &str = "It FAILS as an audit: it is of the first format, so nothing in it shows that this key is an \
     editor's, and whole sessions may have been left out. Ask the editor for a new bundle of the same stories, made \
     with the same key, and give that to --permit-from.";
@@ -27,6 +29,9 @@ pub struct Verify {
     /// With a certificate: a file that must be one of its item's; may be repeated
     #[arg(long = "file", value_name = "PATH")]
     item_files: Vec<PathBuf>,
+    /// Which of the item's files that must be, such as files/photo.jpg; if given, once for each --file, in their order
+    #[arg(long = "as", value_name = "PATH", requires = "item_files")]
+    listed_as: Vec<String>,
     /// The file with the network's public keys
     #[arg(long, value_name = "NETWORK_TOML", group = "keys")]
     network: Option<PathBuf>,
@@ -54,6 +59,11 @@ pub fn checked_against(time: &str) -> String {
 impl Verify {
     /// Says whether everything holds.
     pub fn run(self) -> anyhow::Result<bool> {
+        if ![0, self.item_files.len()].contains(&self.listed_as.len()) {
+            return Err(BadInput::new("give one --as for each --file, or check that file by itself").into());
+        }
+        let mut listed = self.listed_as.into_iter();
+        let given = Vec::from_iter(self.item_files.into_iter().map(|path| Given { path, listed_as: listed.next() }));
         let cosigners = Cosigners::new(self.cosigner, self.cosigners_needed)?;
         let network = self.network.as_deref().map(Network::read).transpose()?;
         let trust = match self.fingerprint {
@@ -73,16 +83,9 @@ impl Verify {
                 return Err(BadInput::new("a certificate needs --network, and has no fingerprint").into());
             };
             let folder = files::folder_of(&self.file);
-            return super::certificate::verify(
-                &certificate,
-                folder,
-                &self.item_files,
-                network,
-                disowned.as_ref(),
-                &cosigners,
-            );
+            return super::certificate::verify(&certificate, folder, &given, network, disowned.as_ref(), &cosigners);
         }
-        if !self.item_files.is_empty() {
+        if !given.is_empty() {
             return Err(files::blame(&self.file, "it is not a certificate, and only a certificate lists files").into());
         }
         let checked = verify_with(start.chain(rest), trust, later, disowned.as_ref(), cosigners)

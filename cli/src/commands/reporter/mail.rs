@@ -36,6 +36,8 @@ pub struct Post {
     #[arg(long)]
     later: bool,
     #[command(flatten)]
+    input: letters::InputArgs,
+    #[command(flatten)]
     accept: Accept,
     #[command(flatten)]
     session: SessionArgs,
@@ -87,8 +89,8 @@ pub struct Replies {
 /// Writes the item's id to standard output, and the rest to standard error.
 pub async fn post(asked: &Post) -> anyhow::Result<ExitCode> {
     let ((reporter, profile), json) = (asked.session.profile_for(&asked.paths)?, &asked.json);
-    let (outbox, sources) =
-        (Outbox::of(&reporter), letters::gather(asked.message.as_deref(), &asked.paths, &reporter.home)?);
+    let (outbox, areas) = (Outbox::of(&reporter), &asked.session.settings.policy.parts.never_area);
+    let sources = asked.input.gather(asked.message.as_deref(), &asked.paths, areas, &reporter.home)?;
     let item = outbox.post(sources, &profile).context("nothing was posted")?;
     json.note(json!({ "item": item.id, "files": item.files, "files_bytes": item.files_bytes, "facts": null }));
     eprintln!("Sealed into your outbox: {}", files_in_words(item.files, item.files_bytes));

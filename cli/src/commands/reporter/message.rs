@@ -9,7 +9,7 @@ use alibi_parcel::OwnKey;
 use alibi_protocol::service::MAX_BODY_BYTES;
 
 use crate::commands::explain::PolicyArgs;
-use crate::commands::strays::{self, Pipes, Unread};
+use crate::commands::strays::{self, Input};
 
 pub fn read(typed: Option<&str>, policy: &PolicyArgs, sender: &Reporter) -> Result<Vec<u8>, BadInput> {
     let mut body = typed.unwrap_or_default().as_bytes().to_vec();
@@ -31,10 +31,13 @@ pub fn read(typed: Option<&str>, policy: &PolicyArgs, sender: &Reporter) -> Resu
 
 fn refuse_a_stray_word(text: &str, policy: &PolicyArgs) -> Result<(), BadInput> {
     let is_policy = |word: &String| policy.list_in(word).is_some() || policy.area_in(word).is_some();
-    let pipes = if strays::words_before(text).iter().any(is_policy) { Pipes::All } else { Pipes::None };
+    let follows_policy = strays::words_before(text).iter().any(is_policy);
+    let has_other = |mut input: Input| {
+        Ok(input.is_file_with_bytes() && input.is_at_start()? || follows_policy && input.is_live_pipe()?)
+    };
     let other = match strays::as_policy(text.as_ref(), policy, |_| Path::new(text).is_file()) {
         Some(doubt) => doubt,
-        None if strays::input_beside(&[], pipes).map_err(BadInput::new)? != Unread::Nothing => {
+        None if Input::look().and_then(has_other).map_err(BadInput::new)? => {
             "it may be the file or pipe on standard input".into()
         }
         None => return Ok(()),
