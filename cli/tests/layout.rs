@@ -46,6 +46,15 @@ fn offline_verification_needs_nothing_of_the_network() {
     }
 }
 
+#[test]
+fn the_clients_engine_needs_nothing_of_an_operating_system() {
+    let needed = needs("apps/engine");
+    assert!(needed.contains("alibi-prover"));
+    for bound in ["alibi-net", "alibi-rpc", "quinn", "tokio"] {
+        assert!(!needed.contains(bound), "{bound}");
+    }
+}
+
 /// The benchmarks and the fuzzer are programs too, and Cargo will not guess among several.
 #[test]
 fn the_readmes_cargo_run_names_one_program() {

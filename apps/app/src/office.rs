@@ -3,11 +3,11 @@
 use std::time::{Duration, SystemTime};
 
 use alibi_base::{BadInput, Home, Identity};
-use alibi_client::loan::Lender;
-use alibi_client::mail::{Host, Interrupted, Item, Mailbox, News, Outbox};
-use alibi_client::transfer::Line;
-use alibi_client::transfer::upload::Progress;
 use alibi_client::{Client, Profile, Refusal, Reporter, Settings};
+use alibi_newsroom::loan::Lender;
+use alibi_newsroom::mail::{Host, Interrupted, Item, Mailbox, News, Outbox};
+use alibi_newsroom::transfer::Line;
+use alibi_newsroom::transfer::upload::Progress;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};

@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_client::mail::Outbox;
+use alibi_newsroom::mail::Outbox;
 use alibi_parcel::Dropped;
 use alibi_proof::Country;
 use alibi_protocol::mail::ItemId;

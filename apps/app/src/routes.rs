@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use alibi_base::BadInput;
-use alibi_client::mail::{Mailbox, Outbox};
 use alibi_client::{Town, passphrase};
+use alibi_newsroom::mail::{Mailbox, Outbox};
 use alibi_places::{countries, locate, parse_countries};
 use alibi_proof::{Country, Policy};
 use alibi_protocol::Invitation;

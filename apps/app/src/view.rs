@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use alibi_client::mail::{Fallen, Fetched, Item, Mailbox, Outbox, Reply, State};
 use alibi_client::{Refusal, Reporter, passphrase};
+use alibi_newsroom::mail::{Fallen, Fetched, Item, Mailbox, Outbox, Reply, State};
 use alibi_places::describe;
 use alibi_proof::{Country, Policy};
 use alibi_protocol::mail::ItemId;

@@ -7,9 +7,9 @@ use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
 use alibi_base::{Hash, Home, Identity, files};
-use alibi_client::transfer::Line;
-use alibi_client::transfer::upload::Upload;
 use alibi_client::{Client, Reporter};
+use alibi_newsroom::transfer::Line;
+use alibi_newsroom::transfer::upload::Upload;
 use alibi_records::receipts::tree::TreeHead;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};

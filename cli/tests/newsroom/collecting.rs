@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use alibi_base::Home;
 use alibi_client::Reporter;
-use alibi_client::mail::Mailbox;
+use alibi_newsroom::mail::Mailbox;
 use rustix::fs::inotify;
 use rustix::process::{Pid, Signal, kill_process};
 

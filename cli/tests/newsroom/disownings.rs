@@ -6,10 +6,10 @@ use std::fs;
 use std::time::{Duration, SystemTime};
 
 use alibi_base::Home;
-use alibi_client::mail::{Fetched, Host, Item, News, Outbox};
-use alibi_client::transfer::Line;
-use alibi_client::transfer::upload::Upload;
 use alibi_client::{Client, Profile, Reporter};
+use alibi_newsroom::mail::{Fetched, Host, Item, News, Outbox};
+use alibi_newsroom::transfer::Line;
+use alibi_newsroom::transfer::upload::Upload;
 use alibi_proof::Country;
 use alibi_protocol::service::Request;
 use alibi_records::receipts::Day;

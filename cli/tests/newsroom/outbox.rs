@@ -4,10 +4,10 @@ use std::fs::{self, File};
 use std::time::Duration;
 
 use alibi_base::Home;
-use alibi_client::mail::{Host, Item, News, Outbox};
-use alibi_client::transfer::Line;
-use alibi_client::transfer::upload::Upload;
 use alibi_client::{Client, Profile, Reporter};
+use alibi_newsroom::mail::{Host, Item, News, Outbox};
+use alibi_newsroom::transfer::Line;
+use alibi_newsroom::transfer::upload::Upload;
 use alibi_parcel::Parcel;
 
 use crate::common::gate::Gate;

@@ -4,9 +4,9 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use alibi_base::Home;
-use alibi_client::mail::{Host, Item, News, Outbox};
-use alibi_client::transfer::Line;
 use alibi_client::{Client, Profile, Reporter};
+use alibi_newsroom::mail::{Host, Item, News, Outbox};
+use alibi_newsroom::transfer::Line;
 use alibi_protocol::service::Request;
 use alibi_stream::Carrier;
 use rustix::process::Signal;

@@ -5,9 +5,9 @@ use std::process::Command;
 use std::time::Duration;
 
 use alibi_base::{Hash, Home, files};
-use alibi_client::transfer::Line;
-use alibi_client::transfer::upload::Upload;
 use alibi_client::{Reporter, Settings};
+use alibi_newsroom::transfer::Line;
+use alibi_newsroom::transfer::upload::Upload;
 use alibi_protocol::upload::{Manifest, measure};
 use serde_json::Value;
 

@@ -8,8 +8,8 @@ use std::thread;
 use std::time::Duration;
 
 use alibi_base::Home;
-use alibi_client::transfer::{Line, proxy};
 use alibi_client::{Client, Reporter, Settings};
+use alibi_newsroom::transfer::{Line, proxy};
 use rustix::process::Signal;
 
 use crate::bureaus::add_endpoint;

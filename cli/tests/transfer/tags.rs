@@ -4,9 +4,9 @@ use std::fs;
 use std::time::Duration;
 
 use alibi_base::Home;
-use alibi_client::transfer::Line;
-use alibi_client::transfer::upload::Upload;
 use alibi_client::{Client, Profile, Reporter, Settings};
+use alibi_newsroom::transfer::Line;
+use alibi_newsroom::transfer::upload::Upload;
 use alibi_proof::{Disc, Policy};
 use alibi_records::receipts::ItemTag;
 

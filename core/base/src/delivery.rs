@@ -1,4 +1,4 @@
-//! A kernel's word on what it has sent.
+//! What a TCP connection brings, and a kernel's word on what it has sent.
 
 /// What has become of the datagrams that one end has sent on a TCP connection. They count from 0.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -7,6 +7,20 @@ pub struct Delivery {
     pub acknowledged: u64,
     /// Every byte that was resent since the last such word is of one of these.
     pub resent: Span,
+}
+
+/// What a connection brings.
+pub enum Heard<'a> {
+    /// The handshake is done, and datagrams may be sent.
+    Opened,
+    Datagram(&'a mut [u8]),
+    /// The answer to a question to the far end, with what this end's own kernel says after it came.
+    Report {
+        own: Delivery,
+        far: Delivery,
+    },
+    /// It has failed.
+    Ended,
 }
 
 /// The numbers from `start`, and below `end`.

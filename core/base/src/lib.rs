@@ -20,7 +20,7 @@ mod stamp;
 pub mod stderr;
 pub mod version;
 
-pub use delivery::{Delivery, Span};
+pub use delivery::{Delivery, Heard, Span};
 pub use hash::Hash;
 pub use home::Home;
 pub use in_use::InUse;

@@ -52,7 +52,7 @@ pub const TARGETS: &[Target] = &[
     },
     Target {
         name: "http-to-proxy",
-        run: alibi_client::transfer::proxy::reads_as_http,
+        run: alibi_newsroom::transfer::proxy::reads_as_http,
         seeds: || {
             let chunked =
                 "PUT http://a:1/ HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\nA: b\r\n\r\nGET";

@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use alibi_base::{Stamp, codec};
-use alibi_client::chooser::{Chooser, Memory};
 use alibi_directory::View;
+use alibi_engine::chooser::{Chooser, Memory};
 use alibi_planner::Planning;
 use alibi_protocol::Vouched;
 use alibi_protocol::advice;
@@ -89,7 +89,7 @@ pub fn to_client(input: &[u8]) -> bool {
             _ => {}
         }
         now = now + Duration::from_secs(1);
-        if let alibi_client::chooser::Step::Refuse { refusal, .. } = chooser.next(now, Default::default()) {
+        if let alibi_engine::chooser::Step::Refuse { refusal, .. } = chooser.next(now, Default::default()) {
             black_box(refusal.to_string());
         }
     }

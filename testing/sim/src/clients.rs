@@ -4,9 +4,9 @@ use std::net::{SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use alibi_base::{Peer, Stamp, codec};
-use alibi_client::engine::{Action, Core, DriverState, Wiring};
-use alibi_client::{Kept, Slot};
 use alibi_earth::NodeId;
+use alibi_engine::{Action, Core, DriverState, Wiring};
+use alibi_engine::{Kept, Slot};
 use alibi_lab::parts::{Change, NODE_PORT, Reporter, Uploads, What};
 use alibi_onion::LinkId;
 

@@ -4,10 +4,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_client::engine::DriverState;
-use alibi_client::{Kept, Slot};
 use alibi_directory::PUBLISH_INTERVAL;
 use alibi_earth::{Courier, NodeId};
+use alibi_engine::DriverState;
+use alibi_engine::{Kept, Slot};
 use alibi_lab::parts::{Arrivals, Cue, News, Part, Recorder, Scenery, Timeline, What};
 use alibi_onion::CELL_BYTES;
 use alibi_planner::NEWS_EVERY;

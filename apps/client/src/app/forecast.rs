@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use alibi_protocol::advice::{Cause, Chance, Forecast};
 
-use crate::routing::dial::why_forbidden;
 use crate::{Client, Profile, Refusal, Reporter, Status};
+use alibi_engine::why_forbidden;
 
 const CLOSE_PATIENCE: Duration = Duration::from_secs(1);
 

@@ -148,7 +148,7 @@ impl Client {
 
     fn start_with(
         reporter: &Reporter,
-        mut profile: Profile,
+        profile: Profile,
         set_up: impl FnOnce(&mut Driver, ClientId),
     ) -> anyhow::Result<Self> {
         let town = Follower::new(reporter.clone())?;
@@ -159,9 +159,6 @@ impl Client {
         );
         let (home, write) = (reporter.home.path(), rustix::fs::Access::WRITE_OK);
         rustix::fs::access(home, write).with_context(|| home.display().to_string()).context(Refusal::Storage)?;
-        if let Some(item) = profile.item {
-            profile.last_attempt = crate::transfer::record::last_attempt(&reporter.home, item)?;
-        }
         let socket = Socket::bind_everywhere(0)?;
         let mut driver = Driver::open(reporter.network.clone(), &reporter.home.data(), socket)?;
         driver.drop_contacts_if(profile.identity.public(), |list| reporter.has_replaced(list));
@@ -189,8 +186,9 @@ impl Client {
         Ok(client)
     }
 
-    #[cfg(test)]
-    pub(crate) fn answering(answer: impl Fn(Request) -> Result<Reply, NoReply> + Send + Sync + 'static) -> Self {
+    /// A client with no network, whose requests this answers.
+    #[cfg(any(test, feature = "scripted"))]
+    pub fn answering(answer: impl Fn(Request) -> Result<Reply, NoReply> + Send + Sync + 'static) -> Self {
         let orders = Arc::new(move |order| {
             if let Order::Offer(request, Waiters { reply: Some(reply), .. }) = order {
                 reply.send(answer(request)).ok();
@@ -206,7 +204,7 @@ impl Client {
     }
 
     /// For a stream: the verdict comes at once, and must count for nothing until it is saved.
-    pub(crate) fn paced_round_trip(&self, request: Request) -> Trip {
+    pub fn paced_round_trip(&self, request: Request) -> Trip {
         self.offer(request, false)
     }
 
@@ -226,7 +224,7 @@ impl Client {
     }
 
     /// How much her streams should have in flight.
-    pub(crate) fn flow(&self) -> &watch::Receiver<Flow> {
+    pub fn flow(&self) -> &watch::Receiver<Flow> {
         &self.flow
     }
 
@@ -236,7 +234,7 @@ impl Client {
     }
 
     /// The same, with its session.
-    pub(crate) fn last_sent(&self) -> Option<(String, SessionId)> {
+    pub fn last_sent(&self) -> Option<(String, SessionId)> {
         self.last_sent.borrow().clone()
     }
 
@@ -246,14 +244,14 @@ impl Client {
     }
 
     /// What the log has of her other sessions for this one's item. `known` are those that her home remembers.
-    pub(crate) async fn attempts(&self, known: Vec<SessionId>, needs_notes: bool) -> Option<Attempts> {
+    pub async fn attempts(&self, known: Vec<SessionId>, needs_notes: bool) -> Option<Attempts> {
         let (answer, answered) = oneshot::channel();
         self.order(Order::Attempts(known, needs_notes, answer));
         answered.await.ok()
     }
 
     /// Whether the session is to end with no count.
-    pub(crate) fn withhold_count(&self, is_withheld: bool) {
+    pub fn withhold_count(&self, is_withheld: bool) {
         self.order(Order::WithholdCount(is_withheld));
     }
 
@@ -297,7 +295,7 @@ impl Client {
     }
 
     /// Has the log note that the session's item is stored. Call it before the session is closed.
-    pub(crate) fn note_delivery(&self) {
+    pub fn note_delivery(&self) {
         self.order(Order::NoteDelivery);
     }
 

@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 
 use super::passphrase;
 use crate::platform::store::{self, Slot, Store};
-use crate::routing::memories::Memories;
 use crate::{Bureaus, Hiding, Profile, Refusal, bureau_names};
+use alibi_engine::Memories;
 
 const FORMAT: u32 = 1;
 
@@ -167,7 +167,7 @@ impl Reporter {
     }
 
     /// What the latest command that connected was told, and then whatever else her invitation names.
-    pub(crate) fn all_contacts(&self) -> std::io::Result<Contacts> {
+    pub fn all_contacts(&self) -> std::io::Result<Contacts> {
         let cached = store::peek(&self.home.data(), self.identity.public(), Slot::Contacts)?;
         Ok(cached
             .filter(|list| !self.has_replaced(list))
@@ -218,6 +218,16 @@ impl Reporter {
         memories.forget_plans();
         store.write(self.identity.public(), Slot::Choices, Some(memories.encode(None)), true);
         store.close().context(Refusal::Storage)
+    }
+
+    /// The bureaus that she has ever heard of. It uses no network.
+    pub fn known_bureaus(&self) -> std::io::Result<Vec<String>> {
+        let kept = store::peek(&self.home.data(), self.identity.public(), Slot::BureauNames)?;
+        let mut names: Vec<String> = kept.and_then(|bytes| alibi_base::codec::decode(&bytes).ok()).unwrap_or_default();
+        names.extend(bureau_names(&self.all_contacts()?.bureaus));
+        names.sort();
+        names.dedup();
+        Ok(names)
     }
 
     /// Whether some command has learned of volunteers from the network.
@@ -299,12 +309,12 @@ fn read_contacts(path: &Path) -> Result<Contacts, BadInput> {
         .or_else(|why| read::<MixedContacts>(path).map(Contacts::from).or(Err(why)))
 }
 
-pub(crate) fn write(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+pub fn write(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     let text = format!("format = {FORMAT}\n{}", toml::to_string(value)?);
     files::write_durably(path, text.as_bytes()).with_context(|| path.display().to_string())
 }
 
-pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> Result<T, BadInput> {
+pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T, BadInput> {
     let mut table: toml::Table = files::read_toml(path)?;
     if table.remove("format") != Some(FORMAT.into()) {
         return Err(files::blame(path, format!("this version reads only format {FORMAT}")));
@@ -317,6 +327,13 @@ mod tests {
     use alibi_base::Peer;
 
     use super::*;
+
+    #[test]
+    fn her_settings_do_not_print_her_policy() {
+        let policy = Policy::new(["RU".parse().unwrap()], false);
+        let countries = format!("{:?}", policy.never);
+        assert!(!format!("{:?}", Settings { policy: Some(policy), ..Settings::default() }).contains(&countries));
+    }
 
     #[test]
     fn a_process_that_runs_on_heeds_a_word_that_was_taken_back() {

@@ -15,9 +15,9 @@ use crate::driver::knock;
 use crate::platform::address;
 use crate::platform::nat64::{self, Prefix};
 use crate::platform::store::{self, Slot};
-use crate::routing::dial::outside;
-use crate::routing::memories::Memories;
 use crate::{Hiding, Refusal, Reporter};
+use alibi_engine::Memories;
+use alibi_engine::outside;
 
 /// Each landmark gets this long before the next is asked, so that few see her address.
 const ROUND: Duration = Duration::from_millis(400);

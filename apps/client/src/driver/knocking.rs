@@ -15,9 +15,9 @@ use rand::rngs::StdRng;
 use super::transport::{Came, Transport};
 use crate::platform::address;
 use crate::platform::nat64::Prefix;
-use crate::routing::knock::Knock;
-use crate::turn::DriverState;
 use crate::{Hiding, Refusal};
+use alibi_engine::DriverState;
+use alibi_engine::Knock;
 
 const PATIENCE: Duration = Duration::from_secs(12);
 

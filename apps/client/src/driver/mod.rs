@@ -27,13 +27,13 @@ use self::keeping::{Keeping, KeptClaim};
 use self::timers::Timers;
 use self::transport::{Came, Transport};
 use self::will::Will;
-use crate::engine::{Action, Core, DriverState, Wiring};
 use crate::platform::address;
 use crate::platform::family::Stranded;
 use crate::platform::nat64::Nat64;
 use crate::platform::standing_counts::StandingCounts;
 use crate::platform::store::{Kept, Slot, Store};
 use crate::{Event, Offer, Profile};
+use alibi_engine::{Action, Core, DriverState, Wiring};
 
 pub use self::knocking::knock;
 pub use self::timers::ClientId;

@@ -13,7 +13,7 @@ use alibi_onion::{LinkId, Outgoing};
 use crate::platform::connections::Connections;
 use crate::platform::nat64::{self, Nat64};
 use crate::platform::radio::Radio;
-use crate::turn::{DriverState, Wiring};
+use alibi_engine::{DriverState, Wiring};
 
 pub struct Transport {
     pub socket: Socket,

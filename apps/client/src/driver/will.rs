@@ -2,8 +2,8 @@
 
 use alibi_records::receipts::ClaimId;
 
-use crate::engine::Core;
 use crate::platform::standing_counts::StandingCounts;
+use alibi_engine::Core;
 
 /// What a client would leave to the next, if it were killed now.
 pub(super) struct Will {

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use alibi_base::{BadInput, Home, Identity, files};
-use alibi_client::{Reporter, loan, passphrase};
+use alibi_client::{Reporter, passphrase};
+use alibi_newsroom::loan;
 
 use super::HomeArgs;
 

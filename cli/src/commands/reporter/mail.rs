@@ -4,9 +4,10 @@ use std::cell::{Cell, RefCell};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use alibi_client::mail::{Facts, Fallen, Fetched, Host, Item, Mailbox, News, Outbox, Reply, State, Unjudged};
-use alibi_client::transfer::Line;
-use alibi_client::{Bureaus, Client, Profile, Reporter, loan};
+use alibi_client::{Bureaus, Client, Profile, Reporter};
+use alibi_newsroom::loan;
+use alibi_newsroom::mail::{Facts, Fallen, Fetched, Host, Item, Mailbox, News, Outbox, Reply, State, Unjudged};
+use alibi_newsroom::transfer::Line;
 use alibi_records::receipts::Content;
 use anyhow::{Context, anyhow};
 use indicatif::{DecimalBytes, HumanCount};

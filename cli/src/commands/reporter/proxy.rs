@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use alibi_client::transfer::{Line, proxy};
 use alibi_client::{Driver, Refusal, Reporter, Status};
+use alibi_newsroom::transfer::{Line, proxy};
 
 use super::{SessionArgs, doctor, running};
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use alibi_base::BadInput;
-use alibi_client::transfer::{Line, Tally};
 use alibi_client::{Client, Outlook, Profile, Refusal, Reporter};
+use alibi_newsroom::transfer::{Line, Tally};
 use indicatif::{DecimalBytes, HumanCount};
 
 /// How long to wait for the last round trips and their receipts.

@@ -92,7 +92,7 @@ async fn send(reporter: &Reporter, profile: Profile, request: Request, json: &Js
     let stop = crate::signals::stop_signal()?;
     let (has_choice, client) = (!profile.bureaus.is_one(), Client::start(reporter, profile)?);
     // Her app may have been the first to find it.
-    if alibi_client::loan::is_lending(&reporter.home) {
+    if alibi_newsroom::loan::is_lending(&reporter.home) {
         reporter.damage().iter().for_each(|notice| tracing::warn!("{notice}"));
     }
     client.hush_when(crate::signals::has_come());

@@ -6,9 +6,9 @@ use std::pin::pin;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use alibi_client::transfer::upload::{Progress, Upload};
-use alibi_client::transfer::{Account, Estimate, Line};
 use alibi_client::{Bureaus, Outlook, Profile, Reporter};
+use alibi_newsroom::transfer::upload::{Progress, Upload};
+use alibi_newsroom::transfer::{Account, Estimate, Line};
 use alibi_records::receipts::{Attempts, Content};
 use anyhow::{Context, anyhow};
 use indicatif::{DecimalBytes, HumanCount, HumanDuration, ProgressBar, ProgressStyle};
@@ -62,7 +62,7 @@ async fn connect(
     let (Err(_), Some(bureau), false) = (&connected, upload.begun_at(), chosen.is_one()) else { return connected };
     let free = Profile { bureaus: chosen.clone(), ..profile };
     if let Ok((line, _)) = running::connect(reporter, Profile { story: None, item: None, ..free.clone() }).await {
-        let roster = alibi_client::mail::ask_for_roster(&line).await;
+        let roster = alibi_newsroom::mail::ask_for_roster(&line).await;
         running::close(&line).await;
         if roster.is_ok_and(|roster| !roster.contains(&bureau)) {
             upload.begin_elsewhere()?;

@@ -13,7 +13,7 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
-use alibi_base::Delivery;
+pub use alibi_base::Heard;
 pub use connection::{Connection, Greeter};
 pub use doorbell::Doorbell;
 use rustix::buffer::spare_capacity;
@@ -30,20 +30,6 @@ const WAITING_CALLERS: i32 = 128;
 /// Names a connection in its pool. No number is used twice, and the older of two is the lower.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Token(u64);
-
-/// What a connection brings.
-pub enum Heard<'a> {
-    /// The handshake is done, and datagrams may be sent.
-    Opened,
-    Datagram(&'a mut [u8]),
-    /// The answer to [`Pool::ask`], with what this end's own kernel says after it came.
-    Report {
-        own: Delivery,
-        far: Delivery,
-    },
-    /// It has failed, and is no longer in the pool.
-    Ended,
-}
 
 /// Any number of connections behind one descriptor, which is readable whenever [`Self::receive`] has work.
 pub struct Pool {

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use rustix::io::Errno;
 use serde_bytes::{ByteBuf, Bytes};
 
-use super::slot::Slot;
+use super::Slot;
 
 const VERSION: u32 = 1;
 /// No commit comes near this, and nearly every length in noise is over it.

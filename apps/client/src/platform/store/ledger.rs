@@ -17,9 +17,9 @@ use foldhash::HashMap;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
+use super::Slot;
 use super::commits::{self, Replayed, Values, apply};
 use super::released;
-use super::slot::Slot;
 use crate::Refusal;
 
 /// Under [`released::EXTENSION`], an earlier release would take such a file for a damaged one of its own, and delete it.

@@ -5,7 +5,6 @@ mod commits;
 mod ledger;
 mod others;
 mod released;
-mod slot;
 #[cfg(test)]
 mod upgrade_tests;
 
@@ -17,12 +16,12 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use alibi_base::PublicKey;
+pub use alibi_engine::{Kept, Slot};
 use foldhash::HashMap;
 use ledger::{Changes, Ledger};
 pub(crate) use ledger::{damage, peek, peek_all};
 use others::Others;
 use parking_lot::{Condvar, Mutex};
-pub use slot::{Kept, Slot};
 
 /// How long a write that nobody waits for may gather others. Most runs are saved by then, and never reach the disk.
 const GATHER: Duration = Duration::from_millis(250);

@@ -7,8 +7,8 @@ use alibi_records::receipts::RunId;
 use serde::Deserialize;
 use serde_bytes::ByteBuf;
 
+use super::Slot;
 use super::commits::{Replayed, apply, next_sound};
-use super::slot::Slot;
 
 pub const EXTENSION: &str = "ledger";
 const HEADER: &[u8] = b"alibi client ledger 1\n";

@@ -3,10 +3,10 @@
 use std::fs;
 use std::process::Command;
 
+use super::Slot;
 use super::commits::{self, Replayed, Values};
 use super::ledger::{self, Changes, Ledger};
 use super::released;
-use super::slot::Slot;
 
 /// From each release, that of a reporter with a claim that waits to be saved.
 fn stored() -> impl Iterator<Item = Vec<u8>> {

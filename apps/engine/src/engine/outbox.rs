@@ -1,0 +1,381 @@
+//! Claims that the log has not yet saved. Each is signed once.
+//!
+//! A run in a cell of its own costs as many packets as a round trip. So a client that sends on without waiting for its
+//! receipts lets claims gather, so that their run may ride on a request, and its notice on a reply. After a queue, both
+//! *linger* for longer. For any other client they leave as soon as no reply is outstanding.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{Identity, Stamp};
+use alibi_onion::LinkId;
+use alibi_proof::Verdict;
+use alibi_protocol::{Claims, Up};
+use alibi_prover::{Sealed, SignedClaim, Timed};
+use alibi_records::receipts::{Body, Claim, ClaimId, MAX_CLAIMS, NotSaved, RunId, Saved};
+
+use super::rhythm::Rhythm;
+use crate::congestion::allowance::Allowance;
+use crate::routing::circuit::Circuit;
+use crate::slot::{Kept, Slot};
+use crate::turn::{Action, Turn, short_ms};
+
+/// The unsaved claims at which payload is held back. Those of round trips in flight come on top.
+pub const CAPACITY: usize = 4096;
+/// A run that has waited this long is behind. A change of the log's leader takes less.
+const BEHIND: Duration = Duration::from_secs(5);
+/// How long claims gather when nobody waits for their receipts. A run and its answer take as many packets as a round trip,
+/// so a shorter time costs proofs wherever relays or processors are nearly full. See `journal/claims.md`.
+const GATHER: Duration = Duration::from_millis(1_600);
+/// From this age they leave with any request.
+const RIDE_FROM: Duration = Duration::from_millis(1_200);
+/// How much longer the endpoint may keep them, to share a call to the log and to find a reply for the notice.
+const LEEWAY: Duration = Duration::from_millis(250);
+/// How long a run lingers after a queue, and then its notice. It is on her disk meanwhile. See `journal/riding.md`.
+const RUN_LINGERS: Duration = Duration::from_secs(1);
+const NOTICE_LINGERS: Duration = Duration::from_millis(1_500);
+/// How long saving is expected to take, until it has been timed.
+const FIRST_SAVING: Duration = Duration::from_millis(300);
+/// Runs that may await the log's answer at once, beside those that her claims would fill; one only, while it does not answer.
+const WINDOW: usize = 8;
+/// A run of several claims shows that nobody waits for it, so its repeat waits at least this much longer.
+const SEVERAL: usize = 3;
+const UNHURRIED: Duration = Duration::from_millis(500);
+/// The first two repeats, for a lost cell and a dead circuit, come as soon as an answer is unusually late. Later ones wait longer by this.
+const ANSWER_WAIT: Duration = Duration::from_millis(700);
+const LONGEST_ANSWER_WAIT: Duration = Duration::from_secs(4);
+
+/// What the client knows of a claim, beside what it signs.
+#[derive(Debug, Clone, Copy)]
+pub struct Mark {
+    pub id: ClaimId,
+    pub tag: u64,
+    /// Whether it was already counted as Unproved.
+    pub counted: bool,
+    pub cells: u32,
+}
+
+/// A claim that the log has saved. One from before a restart has no mark.
+pub type Settled = (ClaimId, Option<Mark>, Verdict);
+
+struct Draft {
+    claims: Vec<Timed>,
+    marks: Vec<Mark>,
+    since: Stamp,
+    /// The longest that one of its offers waited before it left.
+    held: Duration,
+}
+
+struct Signed {
+    claim: SignedClaim,
+    marks: Vec<Mark>,
+    /// Whether an earlier run of the program signed it.
+    is_inherited: bool,
+    /// Whether the log has turned it away for a cause of its own.
+    is_refused: bool,
+    /// When it was signed, unless an earlier run of the program did that, or the log has ever turned it away so.
+    since: Option<Stamp>,
+    /// When it leaves in a cell of its own, if it lingers. `None` if not even its notice may wait.
+    lingers_until: Option<Stamp>,
+    /// When its claims would have ended their gathering. What is left of that time goes to its notice.
+    gathers_until: Stamp,
+}
+
+impl Signed {
+    fn new(claim: SignedClaim, marks: Vec<Mark>) -> Self {
+        let (since, lingers_until, gathers_until) = Default::default();
+        Self { claim, marks, is_inherited: false, is_refused: false, since, lingers_until, gathers_until }
+    }
+
+    fn is_behind(&self, now: Stamp) -> bool {
+        self.since.is_some_and(|since| since + BEHIND <= now)
+    }
+}
+
+struct Flying {
+    signed: Signed,
+    via: LinkId,
+    left: Stamp,
+    /// How long it and its notice may wait for cells.
+    lingering: Duration,
+    until: Stamp,
+}
+
+pub struct Outbox {
+    drafts: Vec<Draft>,
+    queued: VecDeque<Signed>,
+    flying: Vec<Flying>,
+    /// The claims in all three.
+    claims: usize,
+    /// Attempts in a row that came to nothing.
+    stalls: u32,
+    /// When the latest of them was counted. Runs that had left by then met the same trouble.
+    stalled_at: Stamp,
+    /// Until then the log is known to run, and not to keep up.
+    slow_until: Stamp,
+    /// Why the latest attempt came to nothing.
+    trouble: NotSaved,
+    /// The time from a run's leaving to its notice. It rises faster than it falls.
+    saving: Option<Duration>,
+    rhythm: Rhythm,
+}
+
+/// What lets claims go early.
+#[derive(Clone, Copy)]
+pub struct Chance {
+    /// No round trip is in flight or waiting.
+    pub idle: bool,
+    pub closing: bool,
+    /// A data cell is about to leave.
+    pub riding: bool,
+}
+
+impl Outbox {
+    pub fn new(kept: &Kept) -> Self {
+        let runs = kept.iter().filter(|(slot, _)| matches!(slot, Slot::Run(_)));
+        let restored = runs.filter_map(|(_, bytes)| SignedClaim::restore(bytes));
+        let queued =
+            VecDeque::from_iter(restored.map(|claim| Signed { is_inherited: true, ..Signed::new(claim, Vec::new()) }));
+        Self {
+            drafts: Vec::new(),
+            claims: queued.iter().map(|signed| signed.claim.run().claims().len()).sum(),
+            stalls: 0,
+            stalled_at: Stamp::default(),
+            slow_until: Stamp::default(),
+            queued,
+            flying: Vec::new(),
+            saving: None,
+            rhythm: Rhythm::default(),
+            trouble: NotSaved::Unreachable,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.drafts.is_empty() && self.queued.is_empty() && self.flying.is_empty()
+    }
+
+    pub fn has_inherited(&self) -> bool {
+        self.queued.iter().chain(self.flying.iter().map(|flying| &flying.signed)).any(|signed| signed.is_inherited)
+    }
+
+    /// Why it has no room for claims, if it has none. A log that is down is sat out until the outbox is full. But while
+    /// runs are behind for an overload, of the log or of a network that has `queued`, more payload would only add to it.
+    pub fn full(&self, queued: bool, now: Stamp) -> Option<NotSaved> {
+        let mut runs = self.queued.iter().chain(self.flying.iter().map(|flying| &flying.signed));
+        let is_swamped = (queued || now < self.slow_until) && runs.any(|signed| signed.is_behind(now));
+        (self.claims >= CAPACITY || is_swamped).then_some(self.trouble)
+    }
+
+    /// Why the latest attempt to save came to nothing.
+    pub fn trouble(&self) -> NotSaved {
+        self.trouble
+    }
+
+    pub fn awaits(&self, via: LinkId) -> bool {
+        self.flying.iter().any(|flying| flying.via == via)
+    }
+
+    /// The claim gathers from `since`: its reply, if it had one. Its offer was `held` for so long before it left.
+    pub fn push(&mut self, claim: Timed, mark: Mark, since: Stamp, held: Duration) {
+        self.claims += 1;
+        let has_room = |draft: &Draft| {
+            draft.claims[0].context().hash() == claim.context().hash() && draft.claims.len() < MAX_CLAIMS
+        };
+        match self.drafts.iter_mut().find(|draft| has_room(draft)) {
+            Some(draft) => {
+                draft.claims.push(claim);
+                draft.marks.push(mark);
+                (draft.since, draft.held) = (draft.since.min(since), draft.held.max(held));
+            }
+            None => self.drafts.push(Draft { claims: vec![claim], marks: vec![mark], since, held }),
+        }
+    }
+
+    /// Takes word of an offer, and whether an earlier one still awaits its verdict.
+    pub fn offered(&mut self, is_message: bool, unjudged: bool, now: Stamp) {
+        self.rhythm.offered(is_message, unjudged || self.claims > 0, now);
+    }
+
+    /// Signs the drafts that are due.
+    pub fn sign(&mut self, identity: &Identity, chance: Chance, turn: &mut Turn) {
+        let gather = match chance {
+            Chance { idle: true, closing, .. } if closing || self.rhythm.awaits_receipts() => Duration::ZERO,
+            Chance { riding: true, .. } => RIDE_FROM,
+            _ => GATHER,
+        };
+        // An Unproved round trip is what an editor most needs to see, and the machine may not last.
+        let is_urgent = |draft: &Draft| draft.marks.iter().any(|mark| mark.counted);
+        let is_due = |draft: &Draft, turn: &mut Turn| {
+            // An offer that waited has done its gathering, but a backlog's claims still share one run.
+            let gather = if chance.idle { gather.saturating_sub(draft.held) } else { gather };
+            draft.claims.len() == MAX_CLAIMS || is_urgent(draft) || turn.reached(draft.since + gather)
+        };
+        while let Some(index) = self.drafts.iter().position(|draft| is_due(draft, turn)) {
+            // It joins no waiting run: an old disk could send that one too, and the log knows a retry only by its run.
+            let draft = self.drafts.remove(index);
+            let left = |of: Duration| if is_urgent(&draft) { Duration::ZERO } else { of.saturating_sub(draft.held) };
+            let (lingers_until, gathers_until) = (Some(turn.now + left(RUN_LINGERS)), draft.since + left(GATHER));
+            let signed = Signed::new(SignedClaim::of(identity, draft.claims), draft.marks);
+            self.queue(Signed { lingers_until, gathers_until, ..signed }, turn);
+        }
+        if chance.closing {
+            self.queued.iter_mut().for_each(|signed| signed.lingers_until = None);
+        }
+    }
+
+    /// Sends an opening ahead of all else. It stays off the disk: while it is unsaved, no payload rests on it.
+    pub fn open_session(&mut self, opening: SignedClaim) {
+        self.queued.push_front(Signed::new(opening, Vec::new()));
+    }
+
+    pub fn close_session(&mut self, count: SignedClaim, turn: &mut Turn) {
+        self.queue(Signed::new(count, Vec::new()), turn);
+    }
+
+    /// Sends a shift ahead of all else.
+    pub fn alert(&mut self, shift: SignedClaim, turn: &mut Turn) {
+        self.queue(Signed::new(shift, Vec::new()), turn);
+        self.queued.rotate_right(1);
+    }
+
+    fn queue(&mut self, signed: Signed, turn: &mut Turn) {
+        turn.act(Action::Write(Slot::Run(signed.claim.id()), Some(signed.claim.encode())));
+        self.queued.push_back(Signed { since: Some(turn.now), ..signed });
+    }
+
+    /// Queues again the runs whose answers are overdue, and returns whether that has happened twice in a row.
+    pub fn expire(&mut self, turn: &mut Turn) -> bool {
+        let mut stalled = false;
+        for Flying { signed, left, .. } in self.flying.extract_if(.., |flying| turn.reached(flying.until)) {
+            stalled |= left >= self.stalled_at;
+            // A run that the log cannot take yet must hold up no other.
+            if signed.is_refused { self.queued.push_back(signed) } else { self.queued.push_front(signed) }
+        }
+        if stalled {
+            (self.stalls, self.stalled_at) = (self.stalls + 1, turn.now);
+        }
+        stalled && self.stalls > 1
+    }
+
+    /// Queues again the runs whose circuit is gone.
+    pub fn reroute(&mut self, via: LinkId) {
+        for Flying { signed, .. } in self.flying.extract_if(.., |flying| flying.via == via) {
+            self.queued.push_front(signed);
+        }
+    }
+
+    /// Returns whether any run was sent. If a data cell is about to leave, the first is `riding` on it.
+    pub fn send(&mut self, circuit: &mut Circuit, riding: bool, allowance: &mut Allowance, turn: &mut Turn) -> bool {
+        let is_unhurried = self.rhythm.sends_on(turn.now) && self.stalls == 0;
+        let lingers = is_unhurried && allowance.has_met_queue(turn.now);
+        let leave_at = self.queued.iter().map(|signed| signed.lingers_until).min().flatten().filter(|_| lingers);
+        if !riding && leave_at.is_some_and(|at| !turn.reached(at)) {
+            return false;
+        }
+        let (before, window) = (self.flying.len(), if self.stalls > 1 { 1 } else { WINDOW + self.claims / MAX_CLAIMS });
+        while let Some(signed) = self.queued.pop_front_if(|signed| {
+            let is_shift = matches!(signed.claim.run().body, Body::Shift(_));
+            self.flying.len() < window
+                && (riding && self.flying.len() == before || is_shift || allowance.take_spare(turn))
+        }) {
+            let sealed = signed.claim.context();
+            let [ride_wait, notice_within] = match signed.lingers_until.filter(|_| is_unhurried) {
+                None => [Duration::ZERO; 2],
+                Some(until) => {
+                    let ride_wait = if riding && until > turn.now { circuit.ride_wait() } else { Duration::ZERO };
+                    let spare = signed.gathers_until.at_least_since(turn.now);
+                    match lingers {
+                        true => [ride_wait, NOTICE_LINGERS],
+                        false => [ride_wait.min(spare), spare.saturating_sub(ride_wait) + LEEWAY],
+                    }
+                }
+            };
+            let claims = Claims {
+                context: (circuit.carried != Some(sealed.hash())).then(|| Box::new(sealed.context().clone())),
+                run: signed.claim.run().clone(),
+                notice_within_ms: short_ms(notice_within),
+            };
+            circuit.say(&Up::Claims(claims), turn.now + ride_wait);
+            let lingering = ride_wait + notice_within;
+            let unhurried = if signed.claim.run().claims().len() >= SEVERAL { UNHURRIED } else { Duration::ZERO };
+            let usual = self.saving.unwrap_or(FIRST_SAVING) + circuit.wire.timeout() + lingering.max(unhurried);
+            let until = turn.after(usual + (ANSWER_WAIT * self.stalls.saturating_sub(1)).min(LONGEST_ANSWER_WAIT));
+            self.flying.push(Flying {
+                signed: Signed { is_refused: false, lingers_until: None, ..signed },
+                via: circuit.id(),
+                left: turn.now,
+                lingering,
+                until,
+            });
+        }
+        self.flying.len() > before
+    }
+
+    fn take(&mut self, id: RunId) -> Option<Signed> {
+        match self.flying.iter().position(|flying| flying.signed.claim.id() == id) {
+            Some(index) => Some(self.flying.swap_remove(index).signed),
+            None => self.queued.remove(self.queued.iter().position(|signed| signed.claim.id() == id)?),
+        }
+    }
+
+    fn forget(&mut self, id: RunId, turn: &mut Turn) -> Option<Signed> {
+        let signed = self.take(id)?;
+        (self.claims, self.stalls) = (self.claims - signed.claim.run().claims().len(), 0);
+        turn.act(Action::Write(Slot::Run(id), None));
+        Some(signed)
+    }
+
+    /// Takes the log's answer, and returns the run's context and claims unless they were settled before.
+    pub fn saved(&mut self, saved: &Saved, turn: &mut Turn) -> Option<(Arc<Sealed>, Vec<Settled>)> {
+        if let Some(flying) = self.flying.iter().find(|flying| flying.signed.claim.id() == saved.run()) {
+            // After a repeat, the answer may be to either.
+            let usual = self.saving.unwrap_or(FIRST_SAVING);
+            let whole = turn.now.at_most_since(flying.left);
+            let took = if self.stalls > 0 {
+                usual * 5 / 4
+            } else {
+                usual.clamp(whole.saturating_sub(flying.lingering), whole)
+            };
+            let usual = self.saving.unwrap_or(took);
+            self.saving =
+                Some(if took > usual { (usual + took) / 2 } else { (usual * 7 + took) / 8 }.min(LONGEST_ANSWER_WAIT));
+        }
+        let signed = self.forget(saved.run(), turn)?;
+        if signed.is_behind(turn.now) {
+            self.slow_until = turn.now + 2 * BEHIND;
+        }
+        let (context, run, marks) = (signed.claim.context().clone(), signed.claim.run(), &signed.marks);
+        self.trouble = NotSaved::Unreachable;
+        let session = marks.first().map_or_else(|| context.context().session.id(), |mark| mark.id.session);
+        let settle = |(claim, &verdict): (&Claim, &Verdict)| {
+            let id = ClaimId { session, seq: claim.seq };
+            (id, marks.iter().find(|mark| mark.id.seq == id.seq).copied(), verdict)
+        };
+        let settled = run.claims().iter().zip(saved.verdicts()).map(settle).collect();
+        Some((context, settled))
+    }
+
+    /// Takes the log's refusal. Unless more can be done at once, the run is sent again when its wait is over.
+    pub fn not_saved(&mut self, id: RunId, why: NotSaved, turn: &mut Turn) {
+        if why == NotSaved::NeedContext {
+            if let Some(signed) = self.take(id) {
+                self.queued.push_front(signed);
+            }
+        } else if why.is_final() {
+            tracing::error!("the log will never take a run of claims: {why}");
+            self.forget(id, turn);
+            self.trouble = why;
+        } else {
+            self.trouble = why;
+            if why == NotSaved::Busy {
+                self.slow_until = turn.now + 2 * BEHIND;
+            }
+            if let Some(flying) = self.flying.iter_mut().find(|flying| flying.signed.claim.id() == id) {
+                flying.signed.is_refused =
+                    !matches!(why, NotSaved::Unreachable | NotSaved::Busy | NotSaved::DiskFull | NotSaved::Unwitnessed);
+                flying.signed.since.take_if(|_| flying.signed.is_refused);
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! All that a client is told when it starts.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use alibi_base::{BadInput, Identity, Private};
+use alibi_proof::{Point, Policy, Timing};
+use alibi_protocol::advice::Purpose;
+use alibi_protocol::{Bureau, Contacts};
+use alibi_records::receipts::{ItemTag, SessionId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone)]
+pub struct Profile {
+    pub identity: Identity,
+    /// Her town, for the planner. A wrong one costs only refusals.
+    pub hint: Option<Private<Point>>,
+    /// [`Timing::Own`] states that this machine's clock is steady, and a wrong statement can make a proof false.
+    pub timing: Timing,
+    pub bureaus: Bureaus,
+    /// Where to start from, besides the contacts that earlier runs cached.
+    pub contacts: Arc<Contacts>,
+    pub policy: Policy,
+    /// Her consent to start through a relay in a forbidden region, if she knows no other. It sees her address, and no payload.
+    pub start_anywhere: bool,
+    /// Under [`Purpose::SendAnyway`] no round trip is Proved, and only a count that she gave stops a circuit.
+    pub purpose: Purpose,
+    /// The count that she gave, if any.
+    pub max_unproved: Option<u32>,
+    /// The Unproved round trips after which the whole session sends no more.
+    pub stop_after: Option<u32>,
+    pub story: Option<String>,
+    /// The file that the session carries, by which the log can later find it among the attempts at that. Such a
+    /// session must carry no content but its upload, since audits rely on that one's keys.
+    pub item: Option<ItemTag>,
+    /// The last attempt at that.
+    pub last_attempt: Option<SessionId>,
+    /// The address to send from, if one socket serves many. With `None`, the driver watches the machine's network.
+    pub local_ip: Option<Private<IpAddr>>,
+}
+
+/// Where her payload may go. Of several, the client takes one that can be proved and that has the service.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Bureaus {
+    /// The default. On measured pings it proves about twice as many round trips as one bureau.
+    Any,
+    Named(BTreeSet<String>),
+}
+
+/// The policy in whose regions no relay may see her address.
+#[derive(Clone)]
+pub struct Hiding {
+    pub policy: Policy,
+    /// One may, if she knows no other.
+    pub yields: bool,
+}
+
+impl Profile {
+    pub fn hidden_from(&self) -> Hiding {
+        Hiding { policy: self.policy.clone(), yields: self.start_anywhere }
+    }
+}
+
+impl Bureaus {
+    pub fn one(name: &str) -> Self {
+        Self::Named([name.to_owned()].into())
+    }
+
+    /// Reads `any`, or names between commas. A `known` bureau's own name means that bureau, whatever it looks like.
+    pub fn parse(text: &str, known: &[String]) -> Result<Self, BadInput> {
+        if known.iter().any(|name| name == text) {
+            return Ok(Self::one(text));
+        }
+        if text.trim().eq_ignore_ascii_case("any") {
+            return Ok(Self::Any);
+        }
+        let names: BTreeSet<_> = text.split(',').map(|name| name.trim().to_owned()).collect();
+        if names.contains("") {
+            return Err(BadInput(format!("{text:?} is not `any`, or bureaus' names between commas")));
+        }
+        Ok(Self::Named(names))
+    }
+
+    pub fn allows(&self, name: &str) -> bool {
+        match self {
+            Self::Any => true,
+            Self::Named(names) => names.contains(name),
+        }
+    }
+
+    /// Whether every name is among these.
+    pub fn are_among(&self, known: &[String]) -> bool {
+        match self {
+            Self::Any => true,
+            Self::Named(names) => names.iter().all(|name| known.contains(name)),
+        }
+    }
+
+    pub fn is_one(&self) -> bool {
+        matches!(self, Self::Named(names) if names.len() == 1)
+    }
+}
+
+impl std::fmt::Display for Bureaus {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Self::Any => out.write_str("any"),
+            Self::Named(names) => out.write_str(&Vec::from_iter(names.iter().map(String::as_str)).join(", ")),
+        }
+    }
+}
+
+/// The names that these instances go by, in order and each once.
+pub fn bureau_names<'a>(instances: impl IntoIterator<Item = &'a Bureau>) -> Vec<String> {
+    instances.into_iter().map(|bureau| bureau.name.clone()).collect::<BTreeSet<_>>().into_iter().collect()
+}

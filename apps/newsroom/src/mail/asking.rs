@@ -1,0 +1,142 @@
+//! Asking a bureau who edits a story, and asking its inbox about parcels.
+
+use std::io;
+use std::time::Duration;
+
+use alibi_base::codec;
+use alibi_protocol::mail::{self, Answer, Ask, Held, MAX_ANSWER_BYTES, Search};
+use alibi_protocol::service::{Failure, Reply, Request, UPLOAD_PORT};
+use alibi_protocol::upload::frame;
+use alibi_records::masthead::{Masthead, SignedMasthead};
+use alibi_records::receipts::{Attempts, ItemTag};
+use alibi_stream::{Carrier, PIECE_BYTES, Stream, StreamError};
+use anyhow::Context;
+use tokio::io::{AsyncWriteExt, DuplexStream};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use super::proved::{ProvedOnly, Unbrought};
+use super::{Host, unless_stopped};
+use crate::transfer::{Line, News};
+use alibi_client::{Profile, Reporter};
+
+/// How long to wait for a session's last receipts.
+pub const CLOSE_PATIENCE: Duration = Duration::from_secs(15);
+const LIST_PATIENCE: Duration = Duration::from_secs(45);
+/// For a span over the slowest link, or for the inbox to read a parcel through.
+pub const READ_PATIENCE: Duration = Duration::from_secs(600);
+const HANG_UP_PATIENCE: Duration = Duration::from_secs(1);
+
+/// No other session may follow by itself.
+#[derive(Debug, thiserror::Error)]
+#[error("the asking has stopped at your --stop-after")]
+pub struct Spent;
+
+/// Whether the session has had all the Unproved round trips that she allows it.
+pub fn is_spent(line: &Line, stop_after: Option<u32>) -> bool {
+    stop_after.is_some_and(|most| line.tally().borrow().unproved.trips >= most.into())
+}
+
+/// Does some work in a session that names no story. It fails as [`Spent`] if it is, whatever became of the work.
+pub async fn in_session<T, F: Future<Output = anyhow::Result<T>>>(
+    reporter: &Reporter,
+    profile: Profile,
+    host: &impl Host,
+    work: impl FnOnce(Line) -> F,
+) -> anyhow::Result<T> {
+    let (stop_after, profile) = (profile.stop_after, Profile { story: None, item: None, ..profile });
+    let line = unless_stopped(host, host.connect(reporter, profile)).await?;
+    let done = unless_stopped(host, work(line.clone())).await;
+    hang_up(&line, stop_after).await.and(done)
+}
+
+/// Ends a session that has only asked, and fails only as [`Spent`].
+pub async fn hang_up(line: &Line, stop_after: Option<u32>) -> anyhow::Result<()> {
+    line.client().hush();
+    line.close(CLOSE_PATIENCE).await.1.ok();
+    anyhow::ensure!(!is_spent(line, stop_after), Spent);
+    Ok(())
+}
+
+/// As of a moment after this call began.
+pub async fn masthead(line: &Line, reporter: &Reporter, story: &str) -> anyhow::Result<(SignedMasthead, Masthead)> {
+    let nonce = rand::random();
+    let reply = match line.call(Request::Masthead { story: story.into(), nonce }).await? {
+        Reply::Failed(why) => return Err(why).context("cannot learn who edits the story"),
+        reply => reply,
+    };
+    let checked = codec::decode::<SignedMasthead>(reply.cargo()).ok().and_then(|signed| {
+        let masthead = signed.verify(&reporter.network, &reporter.identity.public(), story)?.clone();
+        (masthead.nonce == nonce).then_some((signed, masthead))
+    });
+    checked
+        .context("the bureau's list of the story's editors is old, or is not signed as it must be; tell the operator")
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the operator has disowned a machine, and the log has not said whether it timed your items")]
+pub struct Unjudged;
+
+/// An item's attempts, if its bureau finds that the operator has disowned an anchor that timed them.
+pub async fn disowned(line: &Line, item: ItemTag) -> anyhow::Result<Result<Option<Attempts>, Unjudged>> {
+    Ok(codec::decode(line.call(Request::Disowned { item }).await?.cargo()).or(Err(Unjudged)))
+}
+
+/// Whether the log shows all of an item's attempts, and that none exposed content.
+pub async fn is_cleared(line: &Line, item: ItemTag) -> anyhow::Result<Result<bool, Unjudged>> {
+    Ok(match codec::decode(line.call(Request::Attempts { item, known: Vec::new() }).await?.cargo()) {
+        Err(_) | Ok(Attempts { is_unanswered: true, .. }) => Err(Unjudged),
+        Ok(told) => Ok(matches!(told, Attempts { sessions: 1.., lost: 0, is_exposed: false, is_partial: false, .. })),
+    })
+}
+
+/// Whether a visit has failed because no instance of the bureau lists an inbox. It then has nothing, as if it had left.
+pub fn has_no_inbox(why: &anyhow::Error) -> bool {
+    matches!(why.downcast_ref(), Some(StreamError::<Unbrought>::Endpoint(Failure::Unlisted { .. })))
+}
+
+/// A connection to a bureau's inbox. All that is read from it came by Proved round trips.
+pub struct Counter {
+    pipe: DuplexStream,
+    has_answered: bool,
+}
+
+impl Counter {
+    pub async fn visit<T>(line: &Line, talk: impl AsyncFnOnce(&mut Self) -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let (news, nudge, (mut pipe, theirs)) = (News::of(line), Notify::new(), tokio::io::duplex(PIECE_BYTES));
+        let stream = Stream::open(ProvedOnly(line.clone()), mail::SERVICE, UPLOAD_PORT).await?;
+        pipe.write_all(mail::MARK).await?;
+        let mut counter = Self { pipe, has_answered: false };
+        let outcome = tokio::select! {
+            // A stream that fails closes the pipe, and knows better why.
+            biased;
+            Err(why) = stream.carry_pipe(theirs, &nudge) => Err(why.into()),
+            outcome = talk(&mut counter) => outcome,
+            never = news.pass_on(stream.id(), &nudge) => never,
+        };
+        timeout(HANG_UP_PATIENCE, stream.close(false)).await.ok();
+        outcome
+    }
+
+    pub async fn list(&mut self, search: Search) -> anyhow::Result<Vec<Held>> {
+        self.ask(&Ask::List(search)).await?;
+        match self.answer(LIST_PATIENCE).await? {
+            Answer::Listed(held) => Ok(held),
+            other => Err(other.into_failure().into()),
+        }
+    }
+
+    pub async fn ask(&mut self, ask: &Ask) -> io::Result<()> {
+        self.pipe.write_all(&frame(ask)).await
+    }
+
+    pub async fn answer(&mut self, patience: Duration) -> anyhow::Result<Answer> {
+        let answer = async {
+            if !std::mem::replace(&mut self.has_answered, true) {
+                mail::read_mark(&mut self.pipe).await?;
+            }
+            mail::read_frame(&mut self.pipe, MAX_ANSWER_BYTES).await
+        };
+        Ok(timeout(patience, answer).await.or(Err(mail::Failure::InboxDown))?.or(Err(mail::Failure::Garbled))?)
+    }
+}

@@ -1,0 +1,481 @@
+//! One item's folder in the outbox.
+//!
+//! It appears whole, and leaves whole. Between those only two things change. `entry.toml` is replaced whole. The parcel's
+//! cover is replaced only while the entry says that it has none. So after a crash at any step, the entry is true.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+
+use alibi_base::{BadInput, PublicKey};
+use alibi_parcel::{
+    Contents, Cover, Draft, Heading, ItemHeading, Packable, Parcel, Unopened, discard, pack, syncing_behind,
+};
+use alibi_proof::Policy;
+use alibi_protocol::mail::{ItemId, Kind, Label, Shelf, ShelfKey};
+use alibi_protocol::upload::{Manifest, UploadId, measure};
+use alibi_records::masthead::SignedMasthead;
+use alibi_records::receipts::{Attempts, Content, ItemTag};
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+use super::roster::Roster;
+use super::{Mailbox, Stuck, forbid_also};
+use crate::transfer::upload;
+use alibi_client::{Bureaus, Profile, Reporter, Settings};
+use alibi_client::{read_home_file as read, write_home_file as write};
+
+const ENTRY: &str = "entry.toml";
+/// A cover for her own key, from which the editors' is made.
+const OWN_COVER: &str = "own.sealed";
+/// It is there once the parcel that was stored is not known to have left damaged.
+const CHECKED: &str = "checked";
+/// The policy that she had saved when she posted it.
+const SAVED_THEN: &str = "saved-policy.toml";
+/// It has a byte for each attempt.
+const ATTEMPTS: &str = "attempts";
+/// The mark of [`Item::is_unasked`].
+pub const UNASKED: &str = "unasked";
+/// The mark of [`Item::is_unjudged`].
+pub const UNJUDGED: &str = "unjudged";
+/// A lock on this file asks whoever is sending the item to let go of it.
+const WANTED: &str = "wanted";
+/// How often a program looks whether another wants an item, or has let go of it.
+pub const TURN_POLL: Duration = Duration::from_millis(50);
+/// A sender first closes its session.
+const LET_GO_PATIENCE: Duration = Duration::from_secs(30);
+
+/// What the outbox shows of an item. The message and the files' names are only inside the seal.
+///
+/// Release 0.7.0, to which she may go back, refuses an entry with any further field outside its `state`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Item {
+    pub id: ItemId,
+    pub story: String,
+    /// In milliseconds since 1970.
+    pub posted_ms: u64,
+    pub files: usize,
+    pub files_bytes: u64,
+    /// The editors to whom it is sealed. There are none until it first leaves.
+    pub sealed_to: Vec<PublicKey>,
+    pub state: State,
+    /// It is stored, and asking after it has stopped at her `--stop-after`.
+    #[serde(skip)]
+    pub is_unasked: bool,
+    /// It is stored, an anchor has been disowned, and the log has not said whether that one timed it.
+    #[serde(skip)]
+    pub is_unjudged: bool,
+    pub(super) tag: ItemTag,
+    pub(super) body_bytes: u64,
+    /// Where some of it may be, so that the next attempt can resume.
+    pub(super) begun_at: Option<String>,
+    /// The parcel that was last stored. An earlier one has the same label, but may be sealed only to editors who have left.
+    pub(super) stored_as: Option<UploadId>,
+    /// As they were when she posted it.
+    pub(super) terms: Settings,
+    /// Her saved policy at that time. Release 0.7.0 did not keep it, and it is then empty.
+    #[serde(skip)]
+    saved_then: Policy,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "is", rename_all = "snake_case")]
+pub enum State {
+    /// With what kept it back at the last attempt.
+    Waiting { trouble: Option<String> },
+    /// Its session reached her `--stop-after`, so it does not go by itself.
+    Stopped,
+    /// No editor was known to have it, when its bureau was last asked.
+    Stored {
+        bureau: String,
+        facts: Facts,
+        /// Its facts from before an anchor that timed it was disowned, since the operator may correct that.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        undisowned: Option<Facts>,
+    },
+}
+
+/// Over all attempts at an item.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredFacts")]
+pub struct Facts {
+    /// Every round trip was Proved and saved.
+    pub all_proved: bool,
+    pub content: Content,
+    /// Whether that is Proved.
+    pub content_proved: bool,
+    pub unproved_round_trips: u64,
+    /// Otherwise more may have been Unproved.
+    pub is_count_whole: bool,
+}
+
+impl Facts {
+    pub(super) const NOT_KNOWN: Self = Self {
+        all_proved: false,
+        content: Content::NotKnown,
+        content_proved: false,
+        unproved_round_trips: 0,
+        is_count_whole: false,
+    };
+
+    pub(super) fn of(attempts: &Attempts) -> Self {
+        let (content, is_count_whole) = (attempts.content(), attempts.is_counted());
+        let (all_proved, unproved_round_trips) = (is_count_whole && attempts.unproved == 0, attempts.unproved);
+        Self { all_proved, content, content_proved: content.is_proved(), unproved_round_trips, is_count_whole }
+    }
+}
+
+/// Release 0.7.0 stored no `content`, and called it Proved although receipts were lacking.
+#[derive(Deserialize)]
+struct StoredFacts {
+    all_proved: bool,
+    content: Option<Content>,
+    content_proved: bool,
+    unproved_round_trips: u64,
+    is_count_whole: bool,
+}
+
+impl From<StoredFacts> for Facts {
+    fn from(
+        StoredFacts { all_proved, content, content_proved, unproved_round_trips, is_count_whole }: StoredFacts,
+    ) -> Self {
+        let content = content.unwrap_or(Content::of(is_count_whole && !content_proved, is_count_whole));
+        Self { all_proved, content, content_proved: content.is_proved(), unproved_round_trips, is_count_whole }
+    }
+}
+
+impl Item {
+    pub(super) fn read(folder: &Path) -> Result<Self, BadInput> {
+        let item: Self = read(&folder.join(ENTRY))?;
+        let has = |mark| matches!(item.state, State::Stored { .. }) && folder.join(mark).exists();
+        Ok(Self {
+            is_unasked: has(UNASKED),
+            is_unjudged: has(UNJUDGED),
+            saved_then: read(&folder.join(SAVED_THEN)).unwrap_or_default(),
+            ..item
+        })
+    }
+
+    /// Its state, with no more called Proved than is still known to be.
+    pub fn state_to_show(&self) -> State {
+        let State::Stored { bureau, mut facts, .. } = self.state.clone() else { return self.state.clone() };
+        if self.is_unjudged {
+            let content = facts.content.given(false);
+            facts = Facts { all_proved: false, content, content_proved: false, is_count_whole: false, ..facts };
+        }
+        State::Stored { bureau, facts, undisowned: None }
+    }
+
+    pub(super) fn undisowned(&self) -> Option<Facts> {
+        if let State::Stored { undisowned, .. } = self.state { undisowned } else { None }
+    }
+
+    pub fn policy(&self) -> Option<&Policy> {
+        self.terms.policy.as_ref()
+    }
+
+    /// Whether a bureau may have any of it.
+    pub fn has_left(&self) -> bool {
+        !self.sealed_to.is_empty() || self.stored_as.is_some()
+    }
+
+    pub(super) fn label(&self) -> Label {
+        Label { kind: Kind::Item, id: self.id, shelf: Shelf::of_story(&self.story) }
+    }
+
+    /// That of an editor's word that she has it.
+    pub(super) fn fetched_label(&self, reporter: &Reporter) -> Label {
+        let shelf = ShelfKey::derive("alibi fetched 1", &(reporter.identity.seed(), self.id)).shelf();
+        Label { kind: Kind::Fetched, id: self.id, shelf }
+    }
+
+    /// Under the terms of its posting. Once it is stored, and is only asked after, that also avoids whatever she has
+    /// forbidden since. It names neither the item nor its story.
+    pub(super) fn profile(&self, reporter: &Reporter, bureau: Option<&str>) -> Result<Profile, BadInput> {
+        let Settings { steady, start_anywhere, .. } = reporter.settings;
+        let settings = Settings { steady, start_anywhere, ..self.terms.clone() };
+        let mut profile = Reporter { settings, ..reporter.clone() }.profile(Settings::default(), None)?;
+        if let (State::Stored { bureau: at, .. }, Some(mut added)) = (&self.state, reporter.settings.policy.clone()) {
+            added.never.retain(|country| !self.saved_then.never.contains(country));
+            added.areas.retain(|area| !self.saved_then.areas.contains(area));
+            forbid_also(&mut profile.policy, &added);
+            if bureau.is_some() && Roster::known_to(reporter).is_ok_and(|known| known.forbids(at, &added)) {
+                return Err(BadInput::new(
+                    "it is in or beside a region that you now forbid; `alibi outbox --bureau` sends your items to another",
+                ));
+            }
+        }
+        Ok(Profile { bureaus: bureau.map_or(profile.bureaus, Bureaus::one), ..profile })
+    }
+
+    /// Whether two items that are stored at one bureau get the same profile, so that one session may ask after both.
+    pub(super) fn is_asked_after_like(&self, other: &Self) -> bool {
+        let limits = |item: &Self| Settings { bureau: None, ..item.terms.clone() };
+        limits(self) == limits(other) && self.saved_then == other.saved_then
+    }
+}
+
+/// An item that no other command can change meanwhile.
+pub struct Entry {
+    folder: PathBuf,
+    item: Item,
+    _lock: File,
+}
+
+impl Entry {
+    /// It blocks until all is sealed and on disk.
+    pub fn create(
+        outbox: &Path,
+        reporter: &Reporter,
+        profile: &Profile,
+        sources: impl Packable,
+    ) -> anyhow::Result<Item> {
+        let story =
+            profile.story.clone().ok_or_else(|| BadInput::new("an item needs a --story, whose editors get it"))?;
+        let draft = Draft::begin_in(outbox)?;
+        let (body, identity) = (draft.path().join("body"), &reporter.identity);
+        let contents = syncing_behind(&create(&body)?, |file| pack(sources, &story, identity, file))?;
+        let item = Item {
+            id: contents.id(),
+            story,
+            posted_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            files: contents.files().len(),
+            files_bytes: contents.files_bytes(),
+            sealed_to: Vec::new(),
+            state: State::Waiting { trouble: None },
+            is_unasked: false,
+            is_unjudged: false,
+            tag: contents.statement.item,
+            body_bytes: body.metadata()?.len(),
+            begun_at: None,
+            stored_as: None,
+            saved_then: reporter.settings.policy.clone().unwrap_or_default(),
+            terms: Settings {
+                bureau: Some(profile.bureaus.to_string()),
+                max_unproved: profile.max_unproved,
+                stop_after: profile.stop_after,
+                policy: Some(profile.policy.clone()),
+                ..Settings::default()
+            },
+        };
+        let own = Cover { contents, recipients: vec![identity.public()], heading: Heading::Unaddressed };
+        create(&draft.path().join(OWN_COVER))?.write_all(&own.seal(identity)?)?;
+        fs::rename(body, draft.path().join(item.label().to_string()))?;
+        write(&draft.path().join(ENTRY), &item)?;
+        write(&draft.path().join(SAVED_THEN), &item.saved_then)?;
+        Mailbox::of(reporter).note_latest(&profile.policy)?;
+        draft.finish(&item.id.to_string())?;
+        Ok(item)
+    }
+
+    /// `None` if another command has it or wants it, or it has left the outbox.
+    pub fn take(outbox: &Path, id: ItemId) -> anyhow::Result<Option<Self>> {
+        let folder = outbox.join(id.to_string());
+        lock(&folder)?.filter(|_| !is_wanted(&folder)).map(|lock| Self::under(lock, folder)).transpose()
+    }
+
+    /// As [`seize`].
+    pub fn seize(outbox: &Path, id: ItemId) -> anyhow::Result<Option<Self>> {
+        let folder = outbox.join(id.to_string());
+        seize(&folder)?.map(|lock| Self::under(lock, folder)).transpose()
+    }
+
+    fn under(lock: File, folder: PathBuf) -> anyhow::Result<Self> {
+        Ok(Self { item: Item::read(&folder)?, folder, _lock: lock })
+    }
+
+    /// Ends once another command wants to change the item.
+    pub fn wanted(&self) -> impl Future<Output = ()> + use<> {
+        let folder = self.folder.clone();
+        async move {
+            while !is_wanted(&folder) {
+                tokio::time::sleep(TURN_POLL).await;
+            }
+        }
+    }
+
+    pub fn item(&self) -> &Item {
+        &self.item
+    }
+
+    pub fn parcel(&self) -> PathBuf {
+        self.folder.join(self.item.label().to_string())
+    }
+
+    pub fn change(&mut self, change: impl FnOnce(&mut Item)) -> anyhow::Result<()> {
+        let mut changed = self.item.clone();
+        change(&mut changed);
+        if changed != self.item {
+            write(&self.folder.join(ENTRY), &changed)?;
+        }
+        self.item = changed;
+        Ok(())
+    }
+
+    /// Seals it to these editors, unless it has a sound cover for just those. A new cover makes a new upload.
+    pub fn address(
+        &mut self,
+        reporter: &Reporter,
+        masthead: SignedMasthead,
+        editors: Vec<PublicKey>,
+        mailbox: Shelf,
+    ) -> anyhow::Result<()> {
+        if self.has_sound_cover(reporter) && BTreeSet::from_iter(&self.item.sealed_to) == BTreeSet::from_iter(&editors)
+        {
+            return Ok(());
+        }
+        let contents = contents(&self.folder, reporter)?;
+        let heading =
+            Heading::Item(ItemHeading { masthead, mailbox, fetched: self.item.fetched_label(reporter).shelf });
+        let cover = Cover { contents, recipients: editors.clone(), heading }.seal(&reporter.identity)?;
+        self.change(|item| item.sealed_to.clear())?;
+        let replace = |parcel: File| {
+            parcel.set_len(self.item.body_bytes)?;
+            parcel.write_all_at(&cover, self.item.body_bytes)?;
+            parcel.sync_all()
+        };
+        File::options()
+            .write(true)
+            .open(self.parcel())
+            .and_then(replace)
+            .with_context(|| self.parcel().display().to_string())?;
+        self.change(|item| item.sealed_to = editors)
+    }
+
+    /// Returns what reads its files through, against her own seal. That blocks.
+    pub fn checker(&self, reporter: Reporter) -> impl FnOnce() -> anyhow::Result<()> + use<> {
+        let (folder, parcel, body_bytes) = (self.folder.clone(), self.parcel(), self.item.body_bytes);
+        move || {
+            let own = own_cover(&folder, &reporter)?;
+            read_sealed(&parcel, |body| own.on_body(body, body_bytes).check())
+        }
+    }
+
+    fn has_sound_cover(&self, reporter: &Reporter) -> bool {
+        let opened = File::open(self.parcel()).map(|parcel| Parcel::open(parcel, &reporter.identity));
+        matches!(opened, Ok(Err(Unopened::NotYours)))
+    }
+
+    /// No verdict rests on this, and it may be too low.
+    pub fn attempts(&self) -> u64 {
+        self.folder.join(ATTEMPTS).metadata().map_or(0, |about| about.len())
+    }
+
+    /// `None` if her clock has gone back.
+    pub fn since_attempt(&self) -> Option<Duration> {
+        self.folder.join(ATTEMPTS).metadata().ok()?.modified().ok()?.elapsed().ok()
+    }
+
+    pub fn note_attempt(&self) {
+        let file = File::options().append(true).create(true).mode(0o600).open(self.folder.join(ATTEMPTS));
+        file.and_then(|mut file| file.write_all(b"\n")).ok();
+    }
+
+    pub fn is_checked(&self) -> bool {
+        self.folder.join(CHECKED).exists()
+    }
+
+    /// If this fails, it is only read through again.
+    pub fn note_checked(&self) {
+        create(&self.folder.join(CHECKED)).ok();
+    }
+
+    /// Whether her copy is damaged, and is the very parcel that was stored. It blocks.
+    pub fn went_damaged(&self, reporter: &Reporter) -> bool {
+        let is_sound = self.has_sound_cover(reporter) && self.checker(reporter.clone())().is_ok();
+        if !is_sound {
+            // What she cannot read says nothing of the bureau's copy.
+            let (Ok((size, sha256)), Ok(_)) =
+                (File::open(self.parcel()).and_then(measure), contents(&self.folder, reporter))
+            else {
+                return false;
+            };
+            let manifest = Manifest { name: self.item.label().to_string(), size, sha256 };
+            if self.item.stored_as == Some(manifest.id(&upload::secret(reporter, self.item.tag, &manifest))) {
+                return true;
+            }
+        }
+        self.note_checked();
+        false
+    }
+
+    pub fn remove(self) -> io::Result<()> {
+        discard(&self.folder)
+    }
+}
+
+/// Lets the next attempt be made at once, however many there have been.
+pub fn end_rest(folder: &Path) {
+    File::open(folder.join(ATTEMPTS)).and_then(|file| file.set_modified(SystemTime::UNIX_EPOCH)).ok();
+}
+
+pub fn contents(folder: &Path, reporter: &Reporter) -> anyhow::Result<Contents> {
+    Ok(own_cover(folder, reporter)?.into_cover().contents)
+}
+
+fn own_cover(folder: &Path, reporter: &Reporter) -> anyhow::Result<Parcel<File>> {
+    read_sealed(&folder.join(OWN_COVER), |file| Parcel::open(file, &reporter.identity))
+}
+
+fn read_sealed<T>(path: &Path, read: impl FnOnce(File) -> Result<T, Unopened>) -> anyhow::Result<T> {
+    match File::open(path).map_err(Into::into).and_then(read) {
+        Err(Unopened::Damaged) => Err(Stuck::Damaged.into()),
+        read => read.with_context(|| path.display().to_string()),
+    }
+}
+
+/// Has whoever is sending the item let go, and blocks until then. `None` if the folder is gone.
+pub fn seize(folder: &Path) -> anyhow::Result<Option<File>> {
+    let (until, mut asking) = (Instant::now() + LET_GO_PATIENCE, None);
+    while folder.try_exists()? {
+        if let Some(lock) = lock(folder)? {
+            return Ok(Some(lock));
+        }
+        let stuck = "your app or another command does not let go of the item; if it is stopped, resume or end it";
+        anyhow::ensure!(Instant::now() < until, stuck);
+        let open = || File::options().append(true).create(true).mode(0o600).open(folder.join(WANTED));
+        asking = asking.or_else(|| open().ok().filter(|file| file.try_lock().is_ok()));
+        std::thread::sleep(TURN_POLL);
+    }
+    Ok(None)
+}
+
+fn is_wanted(folder: &Path) -> bool {
+    File::open(folder.join(WANTED)).is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+}
+
+/// `None` if another command has the folder, or it is gone.
+fn lock(folder: &Path) -> io::Result<Option<File>> {
+    let locked = File::open(folder).and_then(|file| Ok(file.try_lock().map(|()| file)?));
+    match locked {
+        Err(why) if matches!(why.kind(), io::ErrorKind::NotFound | io::ErrorKind::WouldBlock) => Ok(None),
+        locked => Ok(Some(locked?).filter(|_| folder.exists())),
+    }
+}
+
+fn create(path: &Path) -> io::Result<File> {
+    File::options().write(true).create_new(true).mode(0o600).open(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn released_facts_that_lack_receipts_do_not_show_proved_content() {
+        let read = |(proved, whole): (bool, bool)| {
+            let stored = format!(
+                "all_proved = false\ncontent_proved = {proved}\nunproved_round_trips = 1\nis_count_whole = {whole}"
+            );
+            let facts: Facts = toml::from_str(&stored).unwrap();
+            assert_eq!(toml::from_str(&toml::to_string(&facts).unwrap()), Ok(facts));
+            (facts.content, facts.content_proved)
+        };
+        let shown = [(Content::Proved, true), (Content::NotKnown, false), (Content::NotProved, false)];
+        assert_eq!([(true, true), (true, false), (false, true)].map(read), shown);
+    }
+}

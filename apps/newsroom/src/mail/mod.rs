@@ -1,0 +1,99 @@
+//! A reporter's sealed items and her editors' replies: the [`Outbox`] and the [`Mailbox`].
+
+mod asking;
+mod collecting;
+mod entry;
+mod fetched;
+mod joining;
+mod mailbox;
+mod outbox;
+mod proved;
+mod released;
+mod roster;
+mod sending;
+
+use std::path::Path;
+use std::time::Duration;
+use std::{fs, io};
+
+use alibi_records::masthead::Masthead;
+use anyhow::Context;
+
+pub use asking::Unjudged;
+pub use collecting::Collected;
+pub use entry::{Facts, Item, State};
+pub use fetched::{Fallen, Fetched};
+pub(crate) use joining::forbid_also;
+pub use mailbox::{Mailbox, Reply};
+pub use outbox::{Listing, Outbox};
+pub use roster::ask as ask_for_roster;
+pub use sending::{Sent, Stuck};
+
+use crate::transfer::Line;
+use crate::transfer::upload::Progress;
+use alibi_client::{Profile, Reporter};
+
+/// The program on whose behalf they work: a command, or a page.
+pub trait Host {
+    /// Starts a session, and fails unless payload can leave.
+    fn connect(&self, reporter: &Reporter, profile: Profile) -> impl Future<Output = anyhow::Result<Line>>;
+
+    /// Ends, as often as it is called, once she wants to stop. Dropping their work instead would leave a session with no count.
+    fn stopped(&self) -> impl Future<Output = ()>;
+
+    /// Ends when she wants [`Outbox::watch`] to wait no longer.
+    fn hurried(&self) -> impl Future<Output = ()> {
+        std::future::pending()
+    }
+
+    fn tell(&self, item: &Item, news: News<'_>);
+}
+
+pub enum News<'a> {
+    /// It is about to leave, as a parcel of this many bytes.
+    Leaving(&'a Masthead, u64),
+    Progress(Progress, &'a Line),
+    Stored(&'a Sent),
+    /// The attempt has broken off with all of it handed over, and no answer.
+    MayHaveArrived,
+    /// It did not go, or its bureau could not be asked about it. It stays in the outbox.
+    Delayed(&'a anyhow::Error),
+    /// Its bureau has no sound copy of it, or has left the network, so it goes again.
+    Lost,
+    /// Nobody to whom it was sealed still edits its story, so it goes again.
+    Orphaned,
+    /// The operator has disowned an anchor that timed it.
+    Disowned,
+    /// An editor has it, and it has left the outbox.
+    Fetched,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted")]
+pub struct Interrupted;
+
+async fn unless_stopped<T>(host: &impl Host, work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    tokio::select! {
+        biased;
+        () = host.stopped() => Err(Interrupted.into()),
+        done = work => done,
+    }
+}
+
+async fn pause(host: &impl Host, time: Duration) -> Result<(), Interrupted> {
+    tokio::time::timeout(time, host.stopped()).await.map_or(Ok(()), |()| Err(Interrupted))
+}
+
+/// A mark is an empty file, so it needs no lock. One whose folder is gone is not needed.
+fn set_mark(path: &Path, is_set: bool) -> anyhow::Result<()> {
+    let changed = match is_set {
+        _ if path.exists() == is_set => Ok(()),
+        true => alibi_base::files::write_durably(path, &[]),
+        false => fs::remove_file(path),
+    };
+    unless_gone(changed).with_context(|| path.display().to_string())
+}
+
+fn unless_gone<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
+    outcome.or_else(|why| if why.kind() == io::ErrorKind::NotFound { Ok(T::default()) } else { Err(why) })
+}

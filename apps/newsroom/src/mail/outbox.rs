@@ -1,0 +1,447 @@
+//! The outbox. An item stays in it, sealed, until an editor has it.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use alibi_base::BadInput;
+use alibi_parcel::{Packable, discard, ids_in};
+use alibi_protocol::mail::{ItemId, Label, MOST_SOUGHT, Search};
+use alibi_protocol::upload::UploadId;
+use alibi_records::receipts::Attempts;
+use anyhow::Context;
+use foldhash::HashMap;
+use tokio::task::spawn_blocking;
+
+use super::asking::{Counter, Spent, Unjudged, disowned, has_no_inbox, in_session, is_cleared, is_spent, masthead};
+use super::entry::{self, Entry, TURN_POLL, UNASKED, UNJUDGED};
+use super::sending::{Attempt, Wanted};
+use super::{
+    Facts, Fetched, Host, Interrupted, Item, Mailbox, News, State, Stuck, pause, roster, set_mark, unless_stopped,
+};
+use crate::transfer::Line;
+use alibi_client::{Bureaus, Hiding, Profile, Refusal, Reporter, Settings};
+
+const FIRST_WAIT: Duration = Duration::from_secs(1);
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
+/// While every item is stored, and waits only for an editor.
+const LONGEST_IDLE_WAIT: Duration = Duration::from_secs(600);
+
+pub struct Outbox<'a> {
+    reporter: &'a Reporter,
+    folder: PathBuf,
+    takes_turns: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Listing {
+    /// The oldest first.
+    pub items: Vec<Item>,
+    /// One holds up no other.
+    pub damaged: Vec<Unreadable>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the entry of the item {id:.8} is damaged, or is of a later release, so it cannot go: {why}")]
+pub struct Unreadable {
+    pub id: ItemId,
+    why: BadInput,
+}
+
+/// What a bureau has said about some items.
+#[derive(Default)]
+struct Standing {
+    held: BTreeSet<Label>,
+    parcels: BTreeSet<UploadId>,
+    orphaned: BTreeSet<ItemId>,
+    disowned: HashMap<ItemId, Attempts>,
+    /// Their disowning has been corrected.
+    cleared: BTreeSet<ItemId>,
+    /// The log has not said whether a disowned anchor timed them.
+    unjudged: BTreeSet<ItemId>,
+    has_no_inbox: bool,
+}
+
+impl<'a> Outbox<'a> {
+    pub fn of(reporter: &'a Reporter) -> Self {
+        Self { reporter, folder: reporter.home.path().join("outbox"), takes_turns: false }
+    }
+
+    /// Has it wait for an item that another program is sending, where it would pass that over.
+    pub fn taking_turns(self, takes_turns: bool) -> Self {
+        Self { takes_turns, ..self }
+    }
+
+    /// Seals an item for the profile's story, under its policy. It blocks until that is on disk, and uses no network.
+    pub fn post(&self, sources: impl Packable, profile: &Profile) -> anyhow::Result<Item> {
+        Entry::create(&self.folder, self.reporter, profile, sources)
+    }
+
+    pub fn list(&self) -> anyhow::Result<Listing> {
+        let mut listing = Listing::default();
+        for id in self.ids()? {
+            let folder = self.folder.join(id.to_string());
+            match Item::read(&folder) {
+                Ok(item) => listing.items.push(item),
+                Err(why) => listing.damaged.extend(folder.exists().then_some(Unreadable { id, why })),
+            }
+        }
+        listing.items.sort_by_key(|item| (item.posted_ms, item.id));
+        Ok(listing)
+    }
+
+    /// All that her usual policy forbids, and all that any item's does.
+    pub fn hidden_from(&self) -> anyhow::Result<Option<Hiding>> {
+        let mut hiding = Mailbox::of(self.reporter).settings()?.hidden_from();
+        if let Some(Hiding { policy, .. }) = &mut hiding {
+            self.list()?.items.iter().filter_map(Item::policy).for_each(|own| super::forbid_also(policy, own));
+            policy.check().context("your policy and those of your items are too large together")?;
+        }
+        Ok(hiding)
+    }
+
+    /// From inside the item's seal.
+    pub fn message(&self, id: ItemId) -> anyhow::Result<String> {
+        Ok(entry::contents(&self.folder.join(id.to_string()), self.reporter)?.message)
+    }
+
+    /// Destroys her copy of the item whose id starts so, or her note of it if an editor has it. A bureau keeps what it has.
+    ///
+    /// This and the next two block until any program that is sending the item has let go of it.
+    pub fn remove(&self, typed: &str) -> anyhow::Result<ItemId> {
+        let fetched = Fetched::of(self.reporter);
+        // Otherwise that would bring it back. She may be removing it because her disk is full.
+        fetched.note_released().ok();
+        let id = ItemId::pick(typed, BTreeSet::from_iter([self.ids()?, fetched.ids()?].concat()), "in the outbox")?;
+        let folder = self.folder.join(id.to_string());
+        if let Some(_lock) = entry::seize(&folder)? {
+            discard(&folder)?;
+        }
+        fetched.forget(id).map(|()| id)
+    }
+
+    /// Lets the items go on that stopped at her `--stop-after`, and the asking after those that are stored.
+    pub fn resume(&self) -> anyhow::Result<()> {
+        self.ids()?.into_iter().try_for_each(|id| self.mark(id, UNASKED, false))?;
+        self.end_rests()?;
+        self.change_all(|item| {
+            if item.state == State::Stopped {
+                item.state = State::Waiting { trouble: None };
+            }
+        })
+    }
+
+    /// Has each item tried at its next turn, however often it has failed.
+    pub fn end_rests(&self) -> anyhow::Result<()> {
+        self.ids().map(|ids| ids.iter().for_each(|id| entry::end_rest(&self.folder.join(id.to_string()))))
+    }
+
+    /// Refuses a name that is no bureau's. It asks the network only about one that she has not heard of.
+    pub async fn check_names(&self, bureaus: &Bureaus, host: &impl Host) -> anyhow::Result<()> {
+        let mut known = self.reporter.known_bureaus()?;
+        if !bureaus.are_among(&known)
+            && let Some(latest) = self.list()?.items.last()
+        {
+            let profile = latest.profile(self.reporter, None)?;
+            let unknown = format!("you know of no bureau {bureaus}, and the network cannot be asked");
+            known = roster::learn(self.reporter, profile, host).await.context(unknown)?.names();
+        }
+        anyhow::ensure!(bureaus.are_among(&known), BadInput::new(Refusal::UnknownBureau { known }));
+        Ok(())
+    }
+
+    /// Has every item go to these bureaus, also one that is stored at another.
+    pub fn redirect(&self, bureaus: &Bureaus) -> anyhow::Result<()> {
+        self.change_all(|item| {
+            item.terms.bureau = Some(bureaus.to_string());
+            item.begun_at.take_if(|bureau| !bureaus.allows(bureau));
+            if matches!(&item.state, State::Stored { bureau, .. } if !bureaus.allows(bureau)) {
+                item.state = State::Waiting { trouble: None };
+            }
+        })
+    }
+
+    /// Keeps trying until the item is stored, or is [`Stuck`]. `None` if another command has removed it.
+    pub async fn deliver(&self, id: ItemId, host: &impl Host) -> anyhow::Result<Option<Facts>> {
+        let mut wait = FIRST_WAIT;
+        while let Some(mut entry) = self.take(id, true, host).await? {
+            match entry.item().state_to_show() {
+                State::Stored { facts, .. } => return Ok(Some(facts)),
+                State::Stopped => return Err(Stuck::Stopped.into()),
+                State::Waiting { .. } => {}
+            }
+            let mut attempt = Attempt { entry: &mut entry, reporter: &self.reporter_now(), host };
+            let sent = async {
+                let (line, profile) = attempt.connect().await?;
+                attempt.send(line, profile).await
+            };
+            match sent.await {
+                Ok(sent) => return Ok(Some(sent.facts())),
+                Err(why) if why.is::<Stuck>() || why.is::<Interrupted>() || why.is::<BadInput>() => return Err(why),
+                Err(why) if matches!(why.downcast_ref(), Some(Refusal::UnknownBureau { .. })) => return Err(why),
+                Err(why) => host.tell(entry.item(), News::Delayed(&why)),
+            }
+            drop(entry);
+            pause(host, wait).await?;
+            wait = LONGEST_WAIT.min(2 * wait);
+        }
+        // Another program may have had it stored, and an editor have fetched it, during one pause. Its facts went with it.
+        Ok(Fetched::of(self.reporter).ids()?.contains(&id).then_some(Facts::NOT_KNOWN))
+    }
+
+    /// Asks after the items that are stored, and then tries once to send each that waits. Returns whether nothing was
+    /// delayed, but for items that are [`Stuck`].
+    pub async fn tend(&self, but_for: Option<ItemId>, host: &impl Host) -> anyhow::Result<bool> {
+        let (mut groups, mut is_well) = (Vec::<(String, Vec<Item>)>::new(), true);
+        for item in self.list()?.items.into_iter().filter(|item| Some(item.id) != but_for) {
+            let State::Stored { bureau, .. } = &item.state else { continue };
+            match groups.iter_mut().find(|(at, items)| at == bureau && items[0].is_asked_after_like(&item)) {
+                Some((_, items)) => items.push(item),
+                None => groups.push((bureau.clone(), vec![item])),
+            }
+        }
+        for (bureau, mut items) in groups {
+            items.retain(|item| !self.folder.join(item.id.to_string()).join(UNASKED).exists());
+            if !items.is_empty()
+                && let Err(why) = self.ask_after(&bureau, &items, host).await
+            {
+                if why.is::<Spent>() {
+                    self.stop_asking()?;
+                }
+                delayed(host, &items[0], why.context(format!("cannot ask whether the bureau {bureau} still has it")))?;
+                is_well = false;
+            }
+        }
+        Ok(self.send_waiting(host).await? && is_well)
+    }
+
+    /// Tends it until it is empty, but for items that have stopped.
+    pub async fn watch(&self, host: &impl Host) -> anyhow::Result<()> {
+        let (mut wait, mut before) = (FIRST_WAIT, Vec::new());
+        loop {
+            let known = self.ids()?;
+            let (is_well, items) = (self.tend(None, host).await?, self.list()?.items);
+            if items.iter().all(|item| item.state == State::Stopped || item.is_unasked) {
+                return Ok(());
+            }
+            let longest = if is_well { LONGEST_IDLE_WAIT } else { LONGEST_WAIT };
+            wait = if known == before { longest.min(2 * wait) } else { FIRST_WAIT };
+            // An item that is posted meanwhile ends the wait.
+            for _ in 0..wait.as_secs() {
+                if self.ids()?.iter().all(|id| known.binary_search(id).is_ok()) {
+                    tokio::select! {
+                        paused = pause(host, Duration::from_secs(1)) => paused?,
+                        () = host.hurried() => break,
+                    }
+                }
+            }
+            before = known;
+        }
+    }
+
+    /// An outbox may run for days, so each session starts from her home as it is then. One that cannot be read gives no consent.
+    fn reporter_now(&self) -> Reporter {
+        Reporter::open_with(self.reporter.home.clone(), Some(self.reporter.identity.clone())).unwrap_or_else(|_| {
+            let settings = Settings { steady: None, start_anywhere: None, ..self.reporter.settings.clone() };
+            Reporter { settings, ..self.reporter.clone() }
+        })
+    }
+
+    /// `None` if it has left the outbox, or if another program has it and this one `waits` for none.
+    async fn take(&self, id: ItemId, waits: bool, host: &impl Host) -> anyhow::Result<Option<Entry>> {
+        loop {
+            match Entry::take(&self.folder, id)? {
+                None if waits && self.folder.join(id.to_string()).try_exists()? => pause(host, TURN_POLL).await?,
+                entry => return Ok(entry),
+            }
+        }
+    }
+
+    async fn send_waiting(&self, host: &impl Host) -> anyhow::Result<bool> {
+        let (mut refused, mut is_well) = (Vec::<(Settings, anyhow::Error)>::new(), true);
+        let is_waiting = |item: &Item| matches!(item.state, State::Waiting { .. });
+        for item in self.list()?.items.iter().filter(|item| is_waiting(item)) {
+            let Some(mut entry) = self.take(item.id, self.takes_turns, host).await? else {
+                // The program that has it may end at any time.
+                is_well &= !self.folder.join(item.id.to_string()).exists();
+                continue;
+            };
+            if !is_waiting(entry.item()) {
+                continue;
+            }
+            let mut attempt = Attempt { entry: &mut entry, reporter: &self.reporter_now(), host };
+            // What the network has refused one item, it would refuse each of the others after as long a wait.
+            if let Some((_, why)) = refused.iter().find(|(terms, _)| *terms == item.terms) {
+                attempt.note(why);
+                continue;
+            }
+            match attempt.connect().await {
+                Ok((line, profile)) => match attempt.send(line, profile).await {
+                    Ok(_) => {}
+                    // Each attempt is a session in the log, so one that waits for a person is not made often.
+                    Err(why) => is_well &= delayed(host, item, why)?.is::<Stuck>(),
+                },
+                Err(why) if why.is::<Wanted>() => is_well = false,
+                Err(why) if why.is::<Refusal>() => refused.push((item.terms.clone(), delayed(host, item, why)?)),
+                Err(why) => is_well &= delayed(host, item, why)?.is::<Stuck>(),
+            }
+        }
+        Ok(is_well && refused.is_empty())
+    }
+
+    /// The items must have been stored before this call, and be asked after alike.
+    async fn ask_after(&self, bureau: &str, items: &[Item], host: &impl Host) -> anyhow::Result<()> {
+        let reporter = &self.reporter_now();
+        let profile = items[0].profile(reporter, Some(bureau))?;
+        let stop_after = profile.stop_after;
+        let ask = |line: Line| async move {
+            let standing = self.standing(&line, items).await;
+            // She may end the program while it waits for the log.
+            if is_spent(&line, stop_after) {
+                self.stop_asking()?;
+            }
+            standing
+        };
+        let standing = match in_session(reporter, profile.clone(), host, ask).await {
+            Ok(standing) => standing,
+            Err(why) if has_no_inbox(&why) => Standing { has_no_inbox: true, ..Standing::default() },
+            Err(why) if roster::may_have_left(&why) => match roster::learn(reporter, profile, host).await {
+                Ok(known) if !known.contains(bureau) => Standing::default(),
+                Err(stop) if stop.is::<Spent>() => return Err(stop),
+                _ => return Err(why),
+            },
+            Err(why) => return Err(why),
+        };
+        let mut unjudged = standing.unjudged;
+        for item in items {
+            if unjudged.contains(&item.id) {
+                host.tell(item, News::Delayed(&Unjudged.into()));
+            }
+            let news = match item.stored_as.is_some_and(|parcel| standing.parcels.contains(&parcel)) {
+                _ if standing.held.contains(&item.fetched_label(self.reporter)) => News::Fetched,
+                false => News::Lost,
+                true if standing.orphaned.contains(&item.id) => News::Orphaned,
+                true if self.went_damaged(item, host).await? => News::Lost,
+                true if standing.disowned.contains_key(&item.id) => News::Disowned,
+                true if standing.cleared.contains(&item.id) => {
+                    let entry = Entry::take(&self.folder, item.id)?.filter(|it| it.item() == item);
+                    if let Some((mut entry, facts)) = entry.zip(item.undisowned()) {
+                        let state = State::Stored { bureau: bureau.into(), facts, undisowned: None };
+                        entry.change(|item| item.state = state)?;
+                    }
+                    continue;
+                }
+                true => continue,
+            };
+            let Some(mut entry) = Entry::take(&self.folder, item.id)?.filter(|it| it.item() == item) else {
+                // Its facts cannot be changed just now.
+                unjudged.extend(standing.disowned.contains_key(&item.id).then_some(item.id));
+                continue;
+            };
+            match news {
+                News::Fetched => {
+                    let had_fallen = item.undisowned().is_some() && !standing.cleared.contains(&item.id);
+                    Fetched::of(self.reporter).note(item, had_fallen || standing.disowned.contains_key(&item.id))?;
+                    entry.remove()?
+                }
+                News::Disowned => {
+                    let facts = Facts::of(&standing.disowned[&item.id]);
+                    entry.change(|item| {
+                        if let State::Stored { facts: shown, undisowned, .. } = &mut item.state {
+                            undisowned.get_or_insert(std::mem::replace(shown, facts));
+                        }
+                    })?
+                }
+                _ => entry.change(|item| {
+                    item.state = State::Waiting { trouble: None };
+                    item.begun_at.take_if(|_| standing.has_no_inbox);
+                })?,
+            }
+            if standing.disowned.contains_key(&item.id) && !matches!(news, News::Disowned) {
+                host.tell(item, News::Disowned);
+            }
+            host.tell(item, news);
+        }
+        items.iter().try_for_each(|item| self.mark(item.id, UNJUDGED, unjudged.contains(&item.id)))
+    }
+
+    /// Of every stored item that has a limit, since a session for the next would meet the same trouble.
+    fn stop_asking(&self) -> anyhow::Result<()> {
+        let is_limited = |item: &Item| matches!(item.state, State::Stored { .. }) && item.terms.stop_after.is_some();
+        self.list()?.items.into_iter().filter(is_limited).try_for_each(|item| self.mark(item.id, UNASKED, true))
+    }
+
+    fn mark(&self, id: ItemId, mark: &str, is_set: bool) -> anyhow::Result<()> {
+        set_mark(&self.folder.join(id.to_string()).join(mark), is_set)
+    }
+
+    /// Release 0.7.0 sent an item without reading it through. That is made up for once.
+    async fn went_damaged(&self, item: &Item, host: &impl Host) -> anyhow::Result<bool> {
+        let entry = Entry::take(&self.folder, item.id)?.filter(|it| it.item() == item && !it.is_checked());
+        let Some(entry) = entry else { return Ok(false) };
+        let reporter = self.reporter.clone();
+        unless_stopped(host, async { Ok(spawn_blocking(move || entry.went_damaged(&reporter)).await?) }).await
+    }
+
+    async fn standing(&self, line: &Line, items: &[Item]) -> anyhow::Result<Standing> {
+        let (mut standing, mut editors) = (Standing::default(), HashMap::default());
+        let list = async |counter: &mut Counter| {
+            for some in items.chunks(MOST_SOUGHT) {
+                let held = counter.list(Search::Items(some.iter().map(|item| item.id).collect())).await?;
+                standing.held.extend(held.iter().map(|held| held.label));
+                standing.parcels.extend(held.iter().map(|held| held.file));
+            }
+            Ok(())
+        };
+        Counter::visit(line, list).await?;
+        let has_disownings = roster::ask(line).await?.disownings.is_some();
+        for item in items.iter().filter(|_| has_disownings) {
+            match disowned(line, item.tag).await? {
+                Ok(Some(attempts)) => _ = standing.disowned.insert(item.id, attempts),
+                Ok(None) if item.undisowned().is_some() => {
+                    standing.cleared.extend(is_cleared(line, item.tag).await?.unwrap_or(false).then_some(item.id))
+                }
+                Ok(None) => {}
+                Err(Unjudged) => _ = standing.unjudged.insert(item.id),
+            }
+        }
+        for item in items.iter().filter(|item| !standing.held.contains(&item.fetched_label(self.reporter))) {
+            if !editors.contains_key(&item.story) {
+                editors.insert(&item.story, masthead(line, self.reporter, &item.story).await?.1.keys());
+            }
+            if !item.sealed_to.iter().any(|key| editors[&item.story].contains(key)) {
+                standing.orphaned.insert(item.id);
+            }
+        }
+        Ok(standing)
+    }
+
+    fn change_all(&self, change: impl Fn(&mut Item)) -> anyhow::Result<()> {
+        for item in self.list()?.items {
+            let mut changed = item.clone();
+            change(&mut changed);
+            if changed != item
+                && let Some(mut entry) = Entry::seize(&self.folder, item.id)?
+            {
+                entry.change(&change)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// In order.
+    pub(super) fn ids(&self) -> anyhow::Result<Vec<ItemId>> {
+        let mut ids = ids_in(&self.folder, "").with_context(|| self.folder.display().to_string())?;
+        ids.sort();
+        Ok(ids)
+    }
+}
+
+/// Tells of a delay, unless it was she who stopped the work.
+fn delayed(host: &impl Host, item: &Item, why: anyhow::Error) -> anyhow::Result<anyhow::Error> {
+    if why.is::<Interrupted>() {
+        return Err(why);
+    }
+    host.tell(item, News::Delayed(&why));
+    Ok(why)
+}
