@@ -1,6 +1,7 @@
 //! Calls that people make: the operator's changes, and a reader's way to the log.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Hash, Peer, PublicKey};
@@ -12,9 +13,10 @@ use alibi_replica::Group;
 use alibi_rpc::Node;
 
 use crate::calls::{
-    Confirm, Extract, FindReporters, GetDisowned, GetExtract, GetLedger, GetLogShards, GetOperators, GetPage,
-    GetSnapshot, GetStandings, GetSurveys, IsClosed, Resurvey,
+    Confirm, Enter, Extract, FindReporters, GetDisowned, GetExtract, GetLedger, GetLogShards, GetOperators, GetPage,
+    GetSnapshot, GetStandings, GetSurveys, IsClosed, Merge, Resurvey,
 };
+use crate::retention::Entry;
 use crate::surveys::{Boot, Surveys};
 use crate::{Error, Ledger, Order};
 
@@ -50,6 +52,16 @@ impl Admin {
     /// The same, for an order whose surveys name these boots.
     pub async fn resurvey(&self, order: Order, boots: Vec<(PublicKey, Boot)>) -> Result<bool, Error> {
         self.0.call(&Resurvey(order, boots), TIMEOUT).await
+    }
+
+    /// Adds an entry to the ledger, if the holds still have this mark. Returns whether the ledger has it.
+    pub async fn enter(&self, entry: Arc<Entry>, holds: Hash) -> Result<bool, Error> {
+        self.0.call(&Enter { entry, holds }, TIMEOUT).await
+    }
+
+    /// The same for entries that another copy has.
+    pub async fn merge(&self, entries: Vec<Arc<Entry>>) -> Result<bool, Error> {
+        self.0.call(&Merge(entries), TIMEOUT).await
     }
 
     /// Whether it may have lost an order, and so serves nobody else.

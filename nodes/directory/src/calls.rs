@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::listing::Application;
 use crate::marks::{Account, Change, Mark, Warrant};
+use crate::retention::{self, Entry};
 use crate::surveys::{Boot, Dispatch, Surveys};
 use crate::view::Event;
 use crate::{Book, Bookmark, FOLLOW_WAIT, Finding, Headcount, Ledger, Order, View};
@@ -45,12 +46,19 @@ pub struct Follow {
 call!(
     Follow,
     "directory.follow-3",
-    (Feed, Bookmark),
+    (Feed, Progress),
     64,
     fn held_for(&self) -> Duration {
         if self.wait { FOLLOW_WAIT } else { Duration::ZERO }
     }
 );
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Progress {
+    pub bookmark: Bookmark,
+    /// The [mark](retention::Ledger::mark) of the ledger.
+    pub ledger: u64,
+}
 
 #[derive(Serialize, Deserialize)]
 pub enum Feed {
@@ -207,6 +215,24 @@ call!(Resurvey, "directory.resurvey", bool, 4 << 20);
 pub struct Confirm(pub Order);
 call!(Confirm, "directory.confirm", bool, 64);
 
+/// From the operator: a new entry for the ledger, if the holds still have this mark. The reply says whether it is there.
+#[derive(Serialize, Deserialize)]
+pub struct Enter {
+    pub entry: Arc<Entry>,
+    pub holds: Hash,
+}
+call!(Enter, "directory.enter", bool, 8 << 20);
+
+/// The same for entries that another copy has, whatever the holds are.
+#[derive(Serialize, Deserialize)]
+pub struct Merge(pub Vec<Arc<Entry>>);
+call!(Merge, "directory.merge", bool, 12 << 20);
+
+/// From a log replica: the ledger's mark, and its entries but for these.
+#[derive(Serialize, Deserialize)]
+pub struct GetEntries(pub BTreeSet<u64>);
+call!(GetEntries, "directory.entries", (u64, Vec<Arc<Entry>>), 8 << 20);
+
 /// From the operator: whether the directory waits for a [`Confirm`].
 #[derive(Serialize, Deserialize)]
 pub struct IsClosed;
@@ -234,6 +260,7 @@ call!(GetExtract, "directory.extract-2", Box<Extract>, 1 << 20);
 pub struct Extract {
     pub view: View,
     pub ledger: Ledger,
+    pub retention: retention::Ledger,
     /// The position from which the last restore counted on.
     pub restored_at: u64,
     pub book: Book,

@@ -1,6 +1,7 @@
 //! A node's or editor's copy of the directory, kept fresh in the background.
 
 pub(crate) mod canvass;
+mod entries;
 mod look_ups;
 mod memory;
 
@@ -24,11 +25,12 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::runtime::Handle;
 use tokio::sync::{broadcast, watch};
 
+use self::entries::Entries;
 use self::look_ups::LookUps;
 use self::memory::Memory;
 use crate::calls::{
-    Compare, Confer, Conferred, Feed, Follow, GetDeltas, GetReleasedMarks, GetSnapshot, KeepReleasedMark, Redeem,
-    Remind, Report, SetFull, Show,
+    Compare, Confer, Conferred, Feed, Follow, GetDeltas, GetReleasedMarks, GetSnapshot, KeepReleasedMark, Progress,
+    Redeem, Remind, Report, SetFull, Show,
 };
 use crate::desk::GetMasthead;
 use crate::surveys::{Dispatch, Surveys};
@@ -79,6 +81,7 @@ struct Following {
     refreshing: tokio::sync::Mutex<()>,
     admissions: Admissions,
     look_ups: LookUps,
+    entries: Entries,
 }
 
 impl Follower {
@@ -102,6 +105,7 @@ impl Follower {
             refreshing: tokio::sync::Mutex::default(),
             admissions: Admissions::new(network),
             look_ups: LookUps::default(),
+            entries: Entries::default(),
         }));
         tokio::spawn(follow(Arc::downgrade(&follower.0)));
         follower
@@ -285,7 +289,8 @@ impl Following {
             Err(Error::Rpc(alibi_rpc::Error::Denied)) => drop(tokio::join!(self.show_snapshot(), self.deposit())),
             _ => {}
         }
-        let (feed, bookmark) = news?;
+        let (feed, Progress { bookmark, ledger }) = news?;
+        self.entries.hear(bookmark.position, ledger);
         self.memory.bookmark.send_modify(|own| *own = std::cmp::max_by_key(bookmark, *own, |it| it.position));
         if let Feed::Whole(whole) = &feed {
             self.compare(whole).await?;

@@ -27,6 +27,7 @@ mod reads;
 mod registry;
 mod reporters;
 mod restoring;
+pub mod retention;
 mod second_address;
 mod sites;
 mod state;

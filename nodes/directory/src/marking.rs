@@ -99,7 +99,6 @@ mod tests {
     use alibi_replica::Machine;
 
     use super::*;
-    use crate::deposits::Deposits;
     use crate::state::Saved;
 
     #[test]
@@ -112,7 +111,7 @@ mod tests {
         state.apply(Command::Roster { enrolled, removed: Vec::new() }).unwrap();
         let mut after = |command| {
             state.apply(command).unwrap();
-            let (saved, _): (Saved, Deposits) = alibi_base::codec::decode(&state.save()[1..]).unwrap();
+            let saved: Saved = alibi_base::codec::decode_prefix(&state.save()[1..]).unwrap().0;
             [old, new, other]
                 .map(|key| Some(Vec::from_iter(saved.marks.of(&key, &saved.view.roster)?.marks.iter().map(|it| it[0]))))
         };

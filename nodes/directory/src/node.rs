@@ -3,6 +3,7 @@
 pub(crate) mod allowance;
 mod closing;
 mod disowning;
+mod entering;
 mod people;
 
 use std::io;
@@ -23,8 +24,8 @@ use self::allowance::Allowances;
 use crate::bookmark::Bookmark;
 use crate::calls::{
     Confer, Conferred, Confirm, Feed, Follow, GetDeltas, GetLedger, GetLogShards, GetOperators, GetReleasedMarks,
-    GetSnapshot, GetStandings, GetSurveys, IsClosed, KeepReleasedMark, Redeem, Register, Remind, Report, Resurvey,
-    SetFull, WriteNothing,
+    GetSnapshot, GetStandings, GetSurveys, IsClosed, KeepReleasedMark, Progress, Redeem, Register, Remind, Report,
+    Resurvey, SetFull, WriteNothing,
 };
 use crate::checkup::Examine;
 use crate::deposits::GetDeposits;
@@ -254,6 +255,7 @@ impl Server {
     fn serve_all(&self) {
         self.serve_people();
         self.serve_disowned();
+        self.serve_ledger();
         self.serve(Callers::Followers, Self::follow);
         self.serve(Callers::Historians, |server, caller, GetSnapshot(number)| async move {
             // The log asks in order to judge a claim, and none is Proved on a snapshot that may have been stale.
@@ -352,7 +354,7 @@ impl Server {
         self.reads.tell(&self.replica, read).await
     }
 
-    async fn follow(self, caller: PublicKey, call: Follow) -> Result<(Feed, Bookmark), Unavailable> {
+    async fn follow(self, caller: PublicKey, call: Follow) -> Result<(Feed, Progress), Unavailable> {
         let Follow { after, wait, bookmark } = call;
         let arrived = Instant::now();
         if wait {
@@ -373,7 +375,8 @@ impl Server {
         self.check_bookmark(caller, bookmark).await?;
         // A node that was revoked meanwhile still hears of that, but of no more people.
         let with_people = self.allows(Callers::Gatekeepers, &caller);
-        self.tell(|state| self.if_open(state, &caller, (state.feed(after, with_people), Bookmark::of(state)))).await?
+        let progress = |state: &State| Progress { bookmark: Bookmark::of(state), ledger: state.retention.mark() };
+        self.tell(|state| self.if_open(state, &caller, (state.feed(after, with_people), progress(state)))).await?
     }
 
     async fn order(self, id: u64, command: Command) -> Result<bool, Unavailable> {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
-use alibi_base::{Peer, PublicKey, codec};
+use alibi_base::{Hash, Peer, PublicKey, codec};
 use alibi_records::credential::{Amendment, Revocations};
 use alibi_records::registration::Standing;
 use alibi_records::roster::{Member, Role};
@@ -24,14 +24,15 @@ use crate::joinings::Joinings;
 use crate::listing::Listing;
 use crate::marks::Marks;
 use crate::reporters::Reporters;
+use crate::retention::{self, Body, Entry};
 use crate::succession::{RosterPart, Succession};
 use crate::surveys::{Boot, ReleasedSurveys, Surveys};
 use crate::trail::Trail;
 use crate::view::Event;
 use crate::{Ledger, Order, View, key_changes};
 
-/// Format 6 differs in its surveys and has no deposits, and those before it are [`released`].
-const FORMAT: u8 = 7;
+/// Format 7 has no retention. Format 6 also differs in its surveys and has no deposits, and those before it are [`released`].
+const FORMAT: u8 = 8;
 /// A follower that has missed more events than this gets the whole view.
 const RECENT_EVENTS: usize = 256;
 /// More than one node can have seen beyond another. The date covers a node that was down for months.
@@ -66,6 +67,7 @@ pub struct State {
     /// The witnessed position before the last leap. `None` if the operator has answered for all before it.
     pub leapt_from: Option<u64>,
     pub deposits: Deposits,
+    pub retention: retention::Ledger,
     /// The events that led to the view, the newest last.
     recent: VecDeque<Event>,
 }
@@ -102,6 +104,10 @@ impl Machine for State {
         match saved {
             None => Self::of::<Surveys>(Saved::default(), files),
             Some([FORMAT, state @ ..]) => {
+                let (saved, deposits, retention) = codec::decode(state).map_err(io::Error::other)?;
+                Ok(Self { deposits, retention, ..Self::of::<Surveys>(saved, files)? })
+            }
+            Some([7, state @ ..]) => {
                 let (saved, deposits) = codec::decode(state).map_err(io::Error::other)?;
                 Ok(Self { deposits, ..Self::of::<Surveys>(saved, files)? })
             }
@@ -168,6 +174,9 @@ impl Machine for State {
             }
             Command::Deposit(deposit) => self.deposits.keep(deposit),
             Command::Answered(answered) => self.deposits.note(&answered),
+            Command::Enter(entry, holds) => self.enter(entry, holds),
+            Command::Merge(entries) => self.merge(entries),
+            Command::Withdraw(id) => self.retention.withdraw(id),
             Command::ReleasedTidemark(change) => self.released_marks.change(change),
             Command::KeepReleasedMark(shard, mark) => _ = self.released_marks.endpoints.insert((shard, mark)),
             Command::ReleasedLeap(start) => self.released_leap(start),
@@ -196,7 +205,19 @@ impl Machine for State {
         let rest =
             (&self.joinings, self.is_closed, self.sound_from, &self.released_marks, self.leapt_from, &self.deposits);
         codec::encode(&(
-            FORMAT, view, reporters, listing, founded, leapt_to, ledger, trail, last_order, apart, marks, rest,
+            FORMAT,
+            view,
+            reporters,
+            listing,
+            founded,
+            leapt_to,
+            ledger,
+            trail,
+            last_order,
+            apart,
+            marks,
+            rest,
+            &self.retention,
         ))
     }
 
@@ -267,6 +288,7 @@ impl State {
             released_marks,
             leapt_from,
             deposits: Deposits::default(),
+            retention: retention::Ledger::default(),
             history,
             recent,
         })
@@ -314,6 +336,25 @@ impl State {
         let amendment = self.amendment(&order);
         self.change_members(order.enrolled, order.removed, amendment);
         self.seal_full_page();
+    }
+
+    /// An entry is an order. A closed directory may have lost a hold, so it takes no prune.
+    fn enter(&mut self, entry: Arc<Entry>, holds: Hash) {
+        let is_barred = self.is_closed && matches!(entry.body, Body::Prune(_));
+        if !is_barred && holds == self.retention.holds_mark() && self.ledger.done.insert(entry.id) {
+            (self.last_order, self.joinings) = (Some(entry.id), Joinings::default());
+            self.merge(vec![entry]);
+        }
+    }
+
+    fn merge(&mut self, mut entries: Vec<Arc<Entry>>) {
+        entries.retain(|entry| !self.retention.has(entry.id));
+        if !entries.is_empty() {
+            self.trail.extend(&Vec::from_iter(entries.iter().map(|entry| entry.id)));
+            self.retention.add(entries);
+            // That wakes the followers, and has the witnesses hear of it before any is told.
+            self.record(Event::enrolling(Vec::new()));
+        }
     }
 
     /// A reporter's key that is given any other role is revoked as hers.

@@ -40,6 +40,7 @@ impl Server {
         let extract = |state: &State| Extract {
             view: state.view.clone(),
             ledger: state.ledger.for_operator(),
+            retention: state.retention.clone(),
             restored_at: state.leapt_to,
             book: state.reporters.book().clone(),
             headcount: state.reporters.table().headcount(),

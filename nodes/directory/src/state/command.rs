@@ -1,6 +1,8 @@
 //! What the directory's replicas log. A command is known by its place in the list, so new ones go last.
 
-use alibi_base::PublicKey;
+use std::sync::Arc;
+
+use alibi_base::{Hash, PublicKey};
 use alibi_records::roster::Member;
 use alibi_records::snapshot::Delta;
 use serde::{Deserialize, Serialize};
@@ -8,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::released;
 use crate::deposits::{Answered, Kept};
 use crate::listing::Application;
+use crate::retention::Entry;
 use crate::succession::{RosterPart, Succession};
 use crate::surveys::{Boot, Dispatch};
 use crate::{Finding, Order, marks};
@@ -85,4 +88,10 @@ pub enum Command {
     Publish(Box<Delta>),
     Deposit(Kept),
     Answered(Answered),
+    /// A new entry of the ledger, if the holds still have this mark.
+    Enter(Arc<Entry>, Hash),
+    /// Entries that another copy of the ledger has.
+    Merge(Vec<Arc<Entry>>),
+    /// Written by a restore, for an entry that was never witnessed.
+    Withdraw(u64),
 }
