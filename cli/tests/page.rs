@@ -64,8 +64,11 @@ fn the_page_shows_each_receipt_loads_nothing_and_keeps_text_as_text() {
     let run = |who: &str, arguments: &[&str]| {
         Command::new(folder.join(who)).args(arguments).current_dir(&folder).output().unwrap().status.code()
     };
-    let hostile = ["send", "Hello", "--service", "echo", "--never", "AU", "--story", HOSTILE_STORY];
-    assert!((0..TRIES).any(|_| run("madrid", &hostile) == Some(0)));
+    let respelled = HOSTILE_STORY.replace(" é", "  e\u{301}");
+    for story in [HOSTILE_STORY, &respelled] {
+        let hostile = ["send", "Hello", "--service", "echo", "--never", "AU", "--story", story];
+        assert!((0..TRIES).any(|_| run("madrid", &hostile) == Some(0)));
+    }
     let audit = run("editor", &["audit", "--page", "audit.html", "--export", "all.jsonl"]);
     assert_eq!(audit, Some(1), "the hijacked round trip fails the audit");
     let export = std::fs::read_to_string(folder.join("all.jsonl")).unwrap();
@@ -74,6 +77,8 @@ fn the_page_shows_each_receipt_loads_nothing_and_keeps_text_as_text() {
     let unlucky = BTreeSet::from_iter(unproved.iter().map(|receipt| receipt["reporter"].as_str().unwrap())).len();
     let hijacks = unproved.iter().filter_map(|it| it["story"].as_str().filter(|story| story.starts_with("hijacked")));
     let hijacked = hijacks.max_by_key(|story| (story.len(), *story)).unwrap();
+    let hostile =
+        proved.iter().filter(|it| [HOSTILE_STORY, &respelled].map(Some).contains(&it["story"].as_str())).count();
     let (proved, unproved) = (proved.len(), unproved.len());
     assert!(proved >= 4 && unproved >= 1, "{export}");
 
@@ -108,7 +113,10 @@ fn the_page_shows_each_receipt_loads_nothing_and_keeps_text_as_text() {
     browser.pick("story", "Any");
     browser.pick("verdict", "Any");
     assert_eq!(browser.eval(LABELS_THAT_OVERLAP), json!([]));
-    browser.eval("[...document.querySelectorAll('tbody tr')].find((row) => row.textContent.includes('img')).click()");
+    browser.pick("story", HOSTILE_STORY);
+    assert!(browser.content("totals").starts_with(&format!("{hostile} Proved")), "both spellings are one story");
+    assert_eq!(browser.eval("[...document.forms[0].story].filter((it) => it.text.includes('img')).length"), 1);
+    browser.eval("[...document.querySelectorAll('tbody tr')].find((row) => row.textContent.includes('é')).click()");
     assert!(browser.content("facts").contains(HOSTILE_STORY));
     assert_eq!(browser.eval("[document.images.length, 'broken' in window]"), json!([0, false]));
     let troubles = ["Runtime.exceptionThrown", "Log.entryAdded"].map(|event| browser.count(event));

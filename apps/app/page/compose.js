@@ -1,8 +1,8 @@
 // Writing an item, adding files, and posting it.
 
-import { byId, call, count, el, isAsPicked, size } from "../../web/page/web.js";
+import { Unanswered, byId, call, chip, count, el, isAsPicked, keepDrafts, size } from "../../web/page/web.js";
 import { hasPolicy, policy, settled, unadded } from "./countries.js";
-import { attempt, chip, onSubmit, redraw } from "./view.js";
+import { attempt, onSubmit, redraw } from "./view.js";
 
 /** @typedef {{path: string, file: File, again?: () => Promise<File>}} Found */
 
@@ -165,7 +165,7 @@ async function post() {
   try {
     const failure = await sendParts(ticket, body).catch((cause) => cause);
     await call("post", ticket).catch((cause) => {
-      throw failure instanceof TypeError ? new Error("nothing was posted: a file has changed or cannot be read. Add it again") : cause;
+      throw failure instanceof Unanswered ? new Error("nothing was posted: a file has changed or cannot be read. Add it again") : cause;
     });
   } finally {
     sealing.hidden = true;
@@ -200,3 +200,4 @@ story.onkeydown = (/** @type {KeyboardEvent} */ event) => {
   message.focus();
 };
 onSubmit(form, post);
+keepDrafts(() => (message.checkVisibility() ? [{ title: "What you were writing", message: message.value, files: [], mayHaveGone: false }] : []));

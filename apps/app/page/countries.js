@@ -1,8 +1,8 @@
 // The countries that she avoids, and whether that could be proved from her town.
 
-import { byId, call, el } from "../../web/page/web.js";
+import { byId, call, chip, el } from "../../web/page/web.js";
 import { CountryMap } from "./map.js";
-import { chip, onSubmit, sentence, why } from "./view.js";
+import { onSubmit, sentence, why } from "./view.js";
 
 /** @typedef {{bureaus: {name: string, spare_us: number | null, problem: string | null}[], in_the_way: string[]}} Forecast */
 
@@ -83,7 +83,7 @@ function change(countries, avoids) {
 function draw() {
   for (const [code, avoids] of changed) if (!saving && saved.never.includes(code) === avoids) changed.delete(code);
   const { never } = policy();
-  const chips = never.map((code) => chip(names[code] ?? code, () => toggle(code)));
+  const chips = never.map((code) => chip(names[code] ?? code, () => change([code], false)));
   map.show(never);
   byId("chosen", HTMLElement).replaceChildren(...(chips.length ? chips : ["Click each country that your work must not pass through."]));
   byId("avoiding", HTMLElement).textContent = hasPolicy() ? sentence(inWords(policy())) : "First choose the countries to avoid.";

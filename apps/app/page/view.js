@@ -53,15 +53,6 @@ export function onSubmit(form, work) {
   };
 }
 
-/**
- * @param {string} name
- * @param {() => void} remove
- */
-export function chip(name, remove) {
-  const cross = el("button", { type: "button", ariaLabel: `Remove ${name}`, onclick: remove }, "×");
-  return el("span", { className: "badge chip" }, el("span", { className: "text" }, name), cross);
-}
-
 /** @type {WeakMap<Element, string>} */
 const drawnFrom = new WeakMap();
 

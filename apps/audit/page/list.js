@@ -2,14 +2,15 @@
 
 const PAGE_ROWS = 20;
 const DISOWNED = "Disowned anchor";
+const SHIFT = "Lasting shift";
 
 /** @type {Receipt[]} */
-const receipts = data.groups.flatMap(({ outcome, holds, rows }) => rows.map(([number, seq, day, reason, [rtt, entry, exit], stages, snapshot, leaseMs]) => {
+const receipts = data.groups.flatMap(({ outcome, holds, shifted, rows }) => rows.map(([number, seq, day, reason, [rtt, entry, exit], stages, snapshot, leaseMs]) => {
   const circuit = data.circuits[number];
-  return { id: `${circuit.session}-${seq}`, circuit, day, outcome, holds, reason, rtt, entry, exit, stages, snapshot, leaseMs };
+  return { id: `${circuit.session}-${seq}`, circuit, day, outcome, holds, shifted, reason, rtt, entry, exit, stages, snapshot, leaseMs };
 }));
 const filters = /** @type {HTMLFormElement} */ (byId("filters"));
-const stories = [...new Set(data.circuits.map((circuit) => circuit.story))].sort();
+const stories = [...new Set(data.circuits.map((circuit) => circuit.story_key))].sort();
 /** @type {{matching: Receipt[], first: number, chosen: Receipt | undefined}} */
 const list = { matching: [], first: 0, chosen: undefined };
 
@@ -25,7 +26,8 @@ function filter() {
   const words = text.trim().toLowerCase();
   const named = new Set(data.circuits.filter((circuit) => `${circuit.reporter} ${circuit.bureau} ${circuit.policy}`.toLowerCase().includes(words)));
   list.matching = receipts.filter((receipt) =>
-    (!verdict || verdictOf(receipt) === verdict || receipt.outcome === verdict) && (!story || receipt.circuit.story === stories[Number(story)]) &&
+    (!verdict || [verdictOf(receipt), receipt.outcome, receipt.shifted && SHIFT].includes(verdict)) &&
+    (!story || receipt.circuit.story_key === stories[Number(story)]) &&
     (!from || receipt.day >= from) && (!to || receipt.day <= to) && (named.has(receipt.circuit) || receipt.id.includes(words)));
   const [proved, disowned] = ["Proved", DISOWNED].map((word) => list.matching.filter((receipt) => verdictOf(receipt) === word).length);
   const reporters = new Set(list.matching.map((receipt) => receipt.circuit.reporter)).size;
@@ -61,7 +63,7 @@ function row(receipt) {
   const { circuit, rtt } = receipt;
   const cells = [receipt.id.replace(/^(.{4}).*-/, "$1…-"), receipt.day, circuit.story ?? "", circuit.bureau, rtt === null ? "" : `${figure(rtt / 1000, 1)} ms`];
   const line = element("tr", "", receipt === list.chosen ? "chosen" : "");
-  line.append(...cells.map((text) => element("td", text)), element("td", receipt.outcome, receipt.holds ? "good" : "bad"));
+  line.append(...cells.map((text) => element("td", text)), element("td", receipt.shifted ? SHIFT : receipt.outcome, receipt.holds ? "good" : "bad"));
   line.tabIndex = 0;
   line.onclick = () => choose(receipt);
   line.onkeydown = (event) => event.key === "Enter" && choose(receipt);
@@ -70,7 +72,8 @@ function row(receipt) {
 
 Object.assign(byId("outcome"), { textContent: data.outcome, className: data.passed ? "good" : "bad" });
 byId("findings").replaceChildren(...data.findings.map((finding) => element("li", finding, "bad")));
-data.groups.filter((group) => group.outcome !== "Proved").forEach((group) => filters.verdict.add(new Option(group.outcome)));
+const kinds = new Set(data.groups.flatMap(({ outcome, shifted }) => (shifted ? [SHIFT, outcome] : [outcome])));
+kinds.forEach((kind) => kind === "Proved" || filters.verdict.add(new Option(kind)));
 byId("report").textContent = data.report;
 Object.assign(byId("cut"), {
   hidden: receipts.length === data.audited,

@@ -1,12 +1,12 @@
 // One receipt: its map, its inequality and its facts. Text reaches the page only through `element` and `textContent`.
 
 /**
- * @typedef {{session: string, reporter: string, story: string | null, bureau: string, rules: number[], policy: string, held_to: string,
+ * @typedef {{session: string, reporter: string, story: string | null, story_key: string | null, bureau: string, rules: number[], policy: string, held_to: string,
  *   regions: string[], areas: Disc[], client: Disc | null, timed: [string, string] | null, endpoint: Disc,
  *   relays: {key: string, landmark: Disc | null, steady: boolean}[],
  *   margin_ppm: number, max_rtt_us: number | null, max_stage_rtt_us: (number | null)[],
  *   leg_limits: [number, number][] | null}} Circuit
- * @typedef {{id: string, circuit: Circuit, day: string, outcome: string, holds: boolean, reason: string | null, rtt: number | null,
+ * @typedef {{id: string, circuit: Circuit, day: string, outcome: string, holds: boolean, shifted: boolean, reason: string | null, rtt: number | null,
  *   entry: number | null, exit: number | null, stages: number[], snapshot: number, leaseMs: number}} Receipt
  * @typedef {{disc: Disc, label: string, steady: boolean}} Stop
  */
@@ -17,7 +17,7 @@ const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
  * @type {{report: string, passed: boolean, outcome: string, findings: string[], audited: number, proved: number, disowned: number, reporters: number, speed_m_per_s: number,
  *   reasons: Record<string, string>, circuits: Circuit[],
  *   rules: {words: string, regions: string[], areas: Disc[], margin_ppm: number}[], regions: Record<string, number[][]>,
- *   groups: {outcome: string, holds: boolean,
+ *   groups: {outcome: string, holds: boolean, shifted: boolean,
  *     rows: [number, number, string, string | null, (number | null)[], number[], number, number][]}[]}}
  */
 const data = JSON.parse(byId("data").textContent ?? "");
@@ -130,7 +130,7 @@ function inequalities(receipt) {
 function showReceipt(receipt) {
   const { circuit, reason } = receipt;
   byId("receipt").hidden = false;
-  const verdict = reason ? `${receipt.outcome}. Unproved: ${data.reasons[reason]}` : receipt.holds ? "Proved" : `${receipt.outcome}: the log says Proved, but it does not hold`;
+  const verdict = reason ? `${receipt.outcome}${receipt.shifted ? ", in a lasting shift" : ""}. Unproved: ${data.reasons[reason]}` : receipt.holds ? "Proved" : `${receipt.outcome}: the log says Proved, but it does not hold`;
   Object.assign(byId("verdict"), { textContent: verdict, className: receipt.holds ? "good" : "bad" });
   const boxes = circuit.regions.flatMap((key) => data.regions[key]);
   worldMap.draw({ stops: stopsOf(circuit), boxes, areas: circuit.areas, ...reachOf(receipt) });

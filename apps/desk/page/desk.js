@@ -13,7 +13,7 @@ import { showWatch } from "./watch.js";
 
 const PAGE_ROWS = 200;
 const story = byId("story", HTMLSelectElement);
-/** @type {{items: Item[], absent: Absent[], unfetched: [string, string][], keys: Map<string, string>, chosen: string | null, rows: number, drawn: string}} */
+/** @type {{items: Item[], absent: Absent[], unfetched: [string, string][], keys: Map<string, string>, chosen: Item | null, rows: number, drawn: string}} */
 const view = { items: [], absent: [], unfetched: [], keys: new Map(), chosen: null, rows: PAGE_ROWS, drawn: "" };
 
 /** @param {List} list */
@@ -21,17 +21,19 @@ function show({ is_fetching, checked_ms, troubles, ...content }) {
   const checked = checked_ms ? `Checked at ${new Date(checked_ms).toLocaleTimeString()}` : "";
   byId("checked", HTMLElement).textContent = is_fetching ? "Checking the bureaus…" : checked;
   byId("troubles", HTMLElement).textContent = troubles.slice(0, 5).map((why) => `You may not have every item: ${why}`).join("\n");
+  const { items, absent, unfetched, for_others, stranded } = content;
+  const others = for_others ? `${count(for_others, "item")} came before you edited the story, and you cannot open those.` : "";
+  const none = troubles.length ? "Whether any item has come is not known." : checked_ms ? "No item has come yet." : "";
+  byId("aside", HTMLElement).textContent = others || (items.length || absent.length || unfetched.length ? "" : none);
   // Drawing the same list again would take the focus from her.
   if (view.drawn === (view.drawn = JSON.stringify(content))) return;
-  const { items, absent, unfetched, for_others, stranded } = content;
   items.forEach((item) => (item.stranded = stranded[item.id]));
   view.items = items.sort((one, other) => other.written_ms - one.written_ms);
   Object.assign(view, { absent, unfetched, keys: new Map(content.stories) });
   const stories = [...new Set(view.keys.values())].sort();
   story.replaceChildren(new Option("All stories", ""), ...stories.map((label) => new Option(label, label, false, label === story.value)));
-  const others = for_others ? `${count(for_others, "item")} came before you edited the story, and you cannot open those.` : "";
-  byId("aside", HTMLElement).textContent = others || (items.length ? "" : "No item has come yet.");
-  items.filter((item) => item.id === view.chosen).forEach(refresh);
+  // One whose folder is gone has left the list.
+  if (view.chosen) refresh((view.chosen = items.find((item) => item.id === view.chosen?.id) ?? view.chosen));
   drawItems();
 }
 
@@ -48,12 +50,12 @@ function drawItems() {
 /** @param {Item} item */
 function row(item) {
   const holds = item.files ? `${count(item.files, "file")}, ${size(item.files_bytes)}` : "a message";
-  const button = el("button", { value: item.id, ariaCurrent: String(item.id === view.chosen) },
+  const button = el("button", { value: item.id, ariaCurrent: String(item.id === view.chosen?.id) },
     el("span", { className: "row" }, el("strong", { className: "grow text" }, item.sender), el("span", { className: "quiet" }, when(item.written_ms))),
     el("span", { className: "quiet" }, el("bdi", {}, item.story), ` · ${holds}`),
     el("span", { className: "row" }, ...factsOf(item, true)));
   button.onclick = () => {
-    view.chosen = item.id;
+    view.chosen = item;
     for (const other of byId("items", HTMLElement).children) other.ariaCurrent = String(other === button);
     open(item);
   };

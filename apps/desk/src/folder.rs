@@ -1,11 +1,15 @@
 //! Reading the folder of an item that was fetched.
 
+use std::fs::File;
+use std::io::{self, Seek};
 use std::path::{Component, Path, PathBuf};
 
 use alibi_protocol::mail::ItemId;
+use alibi_protocol::upload::measure;
+use alibi_records::item::Listed;
 use alibi_records::receipts::{Attempts, Content};
 use alibi_records::word::Word;
-use alibi_verify::{Certificate, Certified, Contents, Found, Uncertified, heed_disowned};
+use alibi_verify::{Certificate, Certified, Contents, Found, Listing, Uncertified, heed_disowned};
 use anyhow::{Context, bail, ensure};
 use serde::Serialize;
 
@@ -20,6 +24,23 @@ pub struct Facts {
     /// Whether that is Proved.
     pub content_proved: bool,
     pub attempts: Attempts,
+}
+
+/// What has become of a file since it was fetched.
+#[derive(Debug, thiserror::Error)]
+pub enum Altered {
+    #[error("is gone")]
+    Gone,
+    #[error("has been changed")]
+    Changed,
+    #[error("cannot be read: {0}")]
+    Unreadable(io::Error),
+}
+
+impl From<io::Error> for Altered {
+    fn from(why: io::Error) -> Self {
+        if why.kind() == io::ErrorKind::NotFound { Self::Gone } else { Self::Unreadable(why) }
+    }
 }
 
 pub struct Folder {
@@ -49,6 +70,34 @@ impl Folder {
     pub fn check<'a>(&self, certificate: &'a Certificate) -> Result<Certified<'a>, Uncertified> {
         let is_own = |it: &Certified| ItemId::new(&it.word.sender, it.word.item) == self.id;
         Some(certificate.check(&self.desk.network, None)?).filter(is_own).ok_or(Uncertified::OtherItem)
+    }
+
+    /// The list of files that its sender signed, which needs no certificate.
+    pub fn listed(&self) -> anyhow::Result<Vec<Listed>> {
+        ensure!(self.path.exists(), "its folder is gone");
+        ensure!(self.path.join(Listing::FILE).exists(), "its list of files is gone");
+        let signed = Listing::read(&self.path).ok().filter(|Listing { statement, files }| {
+            statement.is_signed() && statement.lists(files) && ItemId::new(&statement.sender, statement.item) == self.id
+        });
+        Ok(signed.context("its list of files has been changed")?.files)
+    }
+
+    /// What is wrong with a file, as far as that shows without reading it.
+    pub fn glance(&self, listed: &Listed) -> Result<(), Altered> {
+        (self.open(&listed.path)?.metadata()?.len() == listed.size).then_some(()).ok_or(Altered::Changed)
+    }
+
+    pub fn open(&self, path: &str) -> Result<File, Altered> {
+        let path = inside(&self.path, path).map_err(io::Error::other)?;
+        path.metadata()?.is_file().then_some(()).ok_or(Altered::Changed)?;
+        Ok(File::open(path)?)
+    }
+
+    /// Fails unless the file is as it was sent. It blocks while it reads it through.
+    pub fn intact(&self, listed: &Listed) -> Result<File, Altered> {
+        let mut file = self.open(&listed.path)?;
+        (measure(&file)? == (listed.size, listed.sha256)).then_some(()).ok_or(Altered::Changed)?;
+        Ok(file.rewind().map(|()| file)?)
     }
 
     /// That of its certificate, if it has one that holds.

@@ -7,7 +7,7 @@ use std::io::{ErrorKind, Seek};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use alibi_base::Hash;
+use alibi_base::{Hash, files};
 use alibi_parcel::{Draft, discard, ids_in};
 use alibi_protocol::mail::{ItemId, Label};
 use alibi_protocol::upload::measure;
@@ -23,7 +23,7 @@ pub const PARCEL: &str = "reply.sealed";
 const ADDRESS: &str = "address.json";
 /// It is there until some bureau is known to have stored the reply.
 const UNSTORED: &str = "unstored";
-/// A keyed hash of what she wrote. It is there until she is told that the reply is stored.
+/// A keyed hash of what she wrote. It is there until she has seen that the reply is stored, or can hardly be trying it again.
 const UNCONFIRMED: &str = "unconfirmed.json";
 /// The bureau at which she was told that it is stored.
 const CONFIRMED_AT: &str = "confirmed-at.json";
@@ -62,7 +62,7 @@ impl Kept {
         Ok(ids_in(&all, "")?.into_iter().map(read).collect())
     }
 
-    /// Keeps the draft's parcel, with its item and bureau, unless an earlier try at the same `words` was never confirmed. It blocks.
+    /// Keeps the draft's parcel, with its item and bureau, unless an earlier try at the same `words` is still open. It blocks.
     pub fn keep(
         desk: &Desk,
         draft: Draft,
@@ -70,6 +70,7 @@ impl Kept {
         (item, bureau): (ItemId, String),
         words: Hash,
     ) -> anyhow::Result<Self> {
+        let _alone = files::take_turn(&desk.data.join("keeping.lock"))?;
         if let Some(earlier) =
             Self::all(desk)?.into_iter().flatten().find(|it| it.is_a_try_at(words) && it.parcel().is_ok())
         {
@@ -83,10 +84,12 @@ impl Kept {
         Ok(Self { folder: draft.finish(&label.id.to_string())?, address })
     }
 
-    /// The same words make a new reply once this one is known to have arrived, and she can hardly be trying it again.
     fn is_a_try_at(&self, words: Hash) -> bool {
-        let is_old = self.written().is_ok_and(|time| time.elapsed().is_ok_and(|age| age > TRIES_LAST));
-        !(is_old && self.was_stored()) && read_json(&self.folder.join(UNCONFIRMED)).is_ok_and(|it| it == Some(words))
+        !self.is_long_stored() && read_json(&self.folder.join(UNCONFIRMED)).is_ok_and(|it| it == Some(words))
+    }
+
+    fn is_long_stored(&self) -> bool {
+        self.was_stored() && self.written().is_ok_and(|time| time.elapsed().is_ok_and(|age| age > TRIES_LAST))
     }
 
     pub fn label(&self) -> Label {
@@ -130,18 +133,23 @@ impl Kept {
     /// From now on it is stored nowhere again, and the same words make another reply.
     pub fn note_removed(&self, bureau: &str) -> anyhow::Result<()> {
         write_json(&self.folder.join(REMOVED), &bureau)?;
-        self.unmark(UNCONFIRMED)
+        self.end_tries()
+    }
+
+    pub fn note_confirmed(&self, bureau: &str) -> anyhow::Result<()> {
+        write_json(&self.folder.join(CONFIRMED_AT), &bureau)?;
+        self.note_stored()
     }
 
     /// From now on the same words make another reply.
-    pub fn note_confirmed(&self, bureau: &str) -> anyhow::Result<()> {
-        write_json(&self.folder.join(CONFIRMED_AT), &bureau)?;
-        self.note_stored().and_then(|()| self.unmark(UNCONFIRMED))
+    pub fn end_tries(&self) -> anyhow::Result<()> {
+        self.unmark(UNCONFIRMED)
     }
 
     /// Drops the copy if it is old by all of these `dates`, any one of which may be wrong.
     pub fn unless_old(self, dates: [Day; 2]) -> anyhow::Result<Option<Self>> {
         let [one, other] = dates;
+        self.is_long_stored().then(|| self.end_tries().ok());
         match read_json::<Day>(&self.folder.join(SINCE)).ok().flatten() {
             Some(since) if one.min(other).0.saturating_sub(since.0) > KEPT_DAYS => {
                 return Ok(discard(&self.folder).map(|()| None)?);

@@ -34,6 +34,8 @@ pub struct Replied {
     pub bureau: String,
     /// The item that it answers.
     pub item: Item,
+    /// Whether an earlier try was already known to be stored.
+    pub had_arrived: bool,
 }
 
 #[derive(Serialize)]
@@ -46,7 +48,7 @@ pub(crate) struct Written {
 impl Desk {
     /// Seals a reply to the sender of the fetched item whose id starts so. It waits at that item's bureau, or at the one named.
     ///
-    /// After a failure the same words and files go as the same reply, so she gets them once.
+    /// Until [`Self::note_told`], the same words and files go as the same reply, so she gets them once.
     pub async fn reply(&self, typed: &str, sources: Sources, bureau: Option<&str>) -> anyhow::Result<Replied> {
         let id = ItemId::pick(typed, self.ids()?, "that you have fetched")?;
         let Record { item, mailbox, .. } = self.record(id).context(
@@ -81,6 +83,7 @@ impl Desk {
             kept.parcel().map(|parcel| (kept, parcel))
         };
         let ((kept, parcel), mut stored_at, mut failure) = (spawn_blocking(seal).await??, None, None);
+        let had_arrived = kept.was_stored();
         let due = match bureaus.iter().find(|it| Some(&*it.name) == bureau) {
             Some(named) => vec![named],
             None => due_at(self.last_bureaus().get(&id).into_iter().flatten().chain([&item.bureau]), &bureaus).await,
@@ -107,7 +110,13 @@ impl Desk {
         }
         let bureau = stored_at.ok_or(Failure::NoInbox).context("the reply was not sent")?;
         kept.note_confirmed(&bureau).context("the reply is stored, but your folder cannot note that")?;
-        Ok(Replied { id: kept.label().id, bureau, item })
+        Ok(Replied { id: kept.label().id, bureau, item, had_arrived })
+    }
+
+    /// The editor has seen that these replies are stored, so from now on the same words make another.
+    pub fn note_told(&self, replies: &[ItemId]) -> anyhow::Result<()> {
+        let all = Kept::all(self)?.into_iter().flatten();
+        all.filter(|kept| replies.contains(&kept.label().id)).try_for_each(|kept| kept.end_tries())
     }
 
     /// Her recent replies to an item, the oldest first.

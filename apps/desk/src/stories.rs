@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use alibi_base::PublicKey;
 use alibi_proof::Borders;
-use alibi_records::receipts::{Circuits, Context};
+use alibi_records::receipts::{Circuits, Context, story_key};
 use serde::Serialize;
 
 const BAR_MS: u64 = 5_000;
@@ -19,7 +19,10 @@ pub struct Stories(Vec<Story>);
 
 #[derive(Default, Serialize)]
 struct Story {
+    /// As it was first spelled.
     label: Option<String>,
+    #[serde(skip)]
+    key: Option<String>,
     heard_ms: u64,
     /// Its Proved and Unproved receipts: in all, and in each five seconds of late, by their start.
     total: [u64; 2],
@@ -78,10 +81,11 @@ impl Stories {
     }
 
     fn heard_of(&mut self, label: &Option<String>, now_ms: u64) -> &mut Story {
-        let place = self.0.iter().position(|story| story.label == *label).unwrap_or_else(|| {
+        let key = label.as_deref().map(|label| story_key(label).into_owned());
+        let place = self.0.iter().position(|story| story.key == key).unwrap_or_else(|| {
             self.0.sort_by_key(|story| Reverse(story.heard_ms));
             self.0.truncate(MOST_STORIES - 1);
-            self.0.push(Story { label: label.clone(), ..Story::default() });
+            self.0.push(Story { label: label.clone(), key, ..Story::default() });
             self.0.len() - 1
         });
         self.0[place].heard_ms = now_ms;

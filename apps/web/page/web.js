@@ -9,6 +9,22 @@ const keeper = /** @type {any} */ (window).trustedTypes?.createPolicy("keeper", 
 // A private window may allow no worker, but is never restored.
 navigator.serviceWorker?.register(keeper?.createScriptURL("") ?? "keeper.js").catch(() => {});
 
+// The first click of two may move another control under the pointer, or empty a form. So only it counts, and a held key
+// presses once. A control that is meant to be pressed in a row has the class `repeats`.
+/** @type {(event: Event, isRepeat: boolean) => void} */
+function dropRepeat(event, isRepeat) {
+  if (!isRepeat || !(event.target instanceof Element) || !event.target.closest(":is(a, button, svg):not(.repeats)")) return;
+  event.preventDefault();
+  event.stopPropagation();
+}
+addEventListener("click", (event) => dropRepeat(event, event.detail > 1), true);
+addEventListener("keydown", (event) => dropRepeat(event, event.repeat && event.key === "Enter"), true);
+
+/** The program may or may not have done what it was asked. */
+export class Unanswered extends Error {
+  message = "Alibi did not answer this page";
+}
+
 /**
  * Makes an element. A string among its children is always text, and `false` or `null` is left out.
  * @template {keyof HTMLElementTagNameMap} K
@@ -36,7 +52,7 @@ export function byId(id, kind) {
 
 /**
  * Gets a route's JSON, or with a body posts to it. A `Blob` goes as it is, and anything else as JSON.
- * A failure is thrown in the program's own words.
+ * A failure is thrown in the program's own words, or as `Unanswered`.
  * @param {string} route Without a leading slash.
  * @param {unknown} [body]
  * @returns {Promise<any>}
@@ -47,8 +63,9 @@ export async function call(route, body) {
   if (body instanceof Blob) request = { method: "POST", body };
   else if (body !== undefined) request = { method: "POST", body: JSON.stringify(body), headers: { "content-type": "application/json" } };
   if (!(await reached)) throw new Error(STOPPED);
-  const response = await fetch(route, request);
-  const text = await response.text();
+  const unanswered = () => Promise.reject(new Unanswered());
+  const response = await fetch(route, request).catch(unanswered);
+  const text = await response.text().catch(unanswered);
   if (!response.ok) throw new Error(text || response.statusText);
   return text ? JSON.parse(text) : null;
 }
@@ -82,15 +99,28 @@ export function live(route, show) {
 }
 
 /**
+ * @typedef {{title: string, message: string, files: string[], mayHaveGone: boolean}} Unsent
+ * @type {() => Unsent[]}
+ */
+let unsent = () => [];
+
+/** Takes what gives all of her drafts, for when the program stops. @param {() => Unsent[]} drafts */
+export function keepDrafts(drafts) {
+  unsent = drafts;
+}
+
+/**
  * The tab leaves the program's address, since a reload would ask whoever has taken its port.
  * Only what she was writing goes along, so that she can copy it.
  */
 function showStopped() {
   if (document.getElementById("stopped")) return;
-  const drafts = [...document.querySelectorAll("textarea")].filter((draft) => draft.value && draft.checkVisibility());
-  const unsent = drafts.map(({ value }) => el("label", {}, el("p", {}, "What you were writing"), el("textarea", { rows: 8, cols: 80 }, value)));
+  const drafts = unsent().filter(({ message, files }) => message || files.length).map(({ title, message, files, mayHaveGone }) => el("label", {},
+    el("p", {}, title, mayHaveGone && ". It may have gone, so look before you send it again."),
+    message && el("textarea", { rows: 8, cols: 80 }, message),
+    files.length > 0 && el("p", {}, `With: ${files.join(", ")}`)));
   document.head.replaceChildren(el("title", {}, document.title), el("link", { rel: "icon", href: "data:," }));
-  document.body.replaceChildren(el("p", { id: "stopped" }, STOPPED), ...unsent);
+  document.body.replaceChildren(el("p", { id: "stopped" }, STOPPED), ...drafts);
   window.onbeforeunload = null;
   location.replace(URL.createObjectURL(new Blob([document.documentElement.outerHTML], { type: "text/html;charset=utf-8" })));
 }
@@ -102,6 +132,18 @@ function showStopped() {
  */
 export async function isAsPicked(file, again = async () => file) {
   return file.size > 0 || again().then(async (now) => !now.size && !(await now.text())).catch(() => false);
+}
+
+/** Whether a browser would still send it. It is slow for many files, so it is for finding a failure's cause. @param {File} file */
+export const isReadable = (file) => file.slice(0, 1).arrayBuffer().then(() => true, () => false);
+
+/**
+ * @param {string} name
+ * @param {() => void} remove
+ */
+export function chip(name, remove) {
+  const cross = el("button", { type: "button", ariaLabel: `Remove ${name}`, onclick: remove }, "×");
+  return el("span", { className: "badge chip" }, el("span", { className: "text" }, name), cross);
 }
 
 /** @param {number} bytes */

@@ -13,6 +13,7 @@ use alibi_base::{BadInput, Home, files};
 use alibi_client::Reporter;
 use alibi_desk::{Absence, Absent, Alert, App, Desk, Fetched, Report};
 use alibi_web::Server;
+use anyhow::Context;
 use serde_json::json;
 
 use super::letters::{self, files_in_words, plain, time_in_words};
@@ -122,6 +123,7 @@ pub fn run(Command::Desk { task }: Command) -> anyhow::Result<ExitCode> {
             let replied = runtime.block_on(desk.reply(&item, sources, bureau.as_deref()))?;
             let (sender, bureau) = (plain(&replied.item.sender), plain(&replied.bureau));
             println!("The reply is sealed to {sender} alone, and stored at the bureau {bureau} for her to fetch.");
+            desk.note_told(&[replied.id]).context("the reply is stored, but your folder cannot note that")?;
             eprintln!("{PROOF_ENDS}");
         }
         Task::Dismiss { editor, item } => println!("Dismissed {}.", runtime.block_on(editor.open()?.0.dismiss(&item))?),

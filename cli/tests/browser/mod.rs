@@ -181,6 +181,29 @@ impl Browser {
         self.with(selector, "it.dispatchEvent(new MouseEvent('click', { bubbles: true, cancelable: true })), true");
     }
 
+    /// Two real clicks at one spot. The second comes once this script gives something, and meets whatever is there by then.
+    pub fn double_click(&mut self, selector: &str, between: &str) {
+        let place = self.with(selector, "it.scrollIntoView({ block: 'center' }), it.getBoundingClientRect().toJSON()");
+        let [x, y] = [("x", "width"), ("y", "height")]
+            .map(|(start, size)| place[start].as_f64().unwrap() + place[size].as_f64().unwrap() / 2.0);
+        for count in [1, 2] {
+            for step in ["mousePressed", "mouseReleased"] {
+                let event = json!({"type": step, "x": x, "y": y, "button": "left", "clickCount": count});
+                self.call("Input.dispatchMouseEvent", event);
+            }
+            (count == 1).then(|| self.until(between));
+        }
+    }
+
+    /// From now on, a call to a route that ends so reaches the program, but its answer is lost. `None` ends that.
+    pub fn lose_answers(&mut self, route: Option<&str>) {
+        self.eval(&format!(
+            "window.lost = {}, window.sound ??= window.fetch, window.fetch = (route, how) => sound(route, how)
+                .then((answer) => (lost && route.endsWith(lost) ? Promise.reject(new TypeError('lost')) : answer)), 0",
+            json!(route)
+        ));
+    }
+
     pub fn fill(&mut self, selector: &str, text: &str) {
         let tell = "['input', 'change'].map((kind) => it.dispatchEvent(new Event(kind, { bubbles: true })))";
         self.with(selector, &format!("it.value = {}, {tell}", json!(text)));
@@ -193,6 +216,13 @@ impl Browser {
             "{{ const [it, picked] = [document.querySelector({selector}), new DataTransfer()];
             picked.items.add(new File([{text}], {name})); it.files = picked.files; it.dispatchEvent(new Event('change')) }}"
         ));
+    }
+
+    /// The same with a file on the disk.
+    pub fn pick_file(&mut self, selector: &str, path: &Path) {
+        let find = json!({"expression": format!("document.querySelector({})", json!(selector))});
+        let input = self.call("Runtime.evaluate", find)["result"]["objectId"].take();
+        self.call("DOM.setFileInputFiles", json!({"files": [path], "objectId": input}));
     }
 
     /// Drags files and folders from the desktop, and lets go of them over an element.

@@ -10,7 +10,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use alibi_base::{Home, Identity};
 use alibi_records::Network;
 use rustix::process::Signal;
-use serde_json::json;
 
 use crate::browser::{Browser, Running};
 use crate::common::eventually;
@@ -19,6 +18,15 @@ use crate::{Newsroom, files_under, noise};
 
 const NAME: &str = "<img src=x> 100% #1?.html";
 const MESSAGE: &str = "<img/src=x>";
+
+/// Sends the reply until it is stored, since a stall can make any one try fail.
+fn send(page: &mut Browser) -> String {
+    eventually("the reply is stored", || {
+        page.click("#send");
+        let told = page.text("#sent.good, #sent.bad");
+        told.contains("is sealed").then(|| told.clone()).ok_or(told)
+    })
+}
 
 #[test]
 fn an_editor_reads_saves_verifies_and_answers_an_item_whose_words_stay_text() {
@@ -55,11 +63,7 @@ fn an_editor_reads_saves_verifies_and_answers_an_item_whose_words_stay_text() {
 
     page.fill("#reply", "Is anyone hurt?");
     page.choose("#attach", "map.txt", "the east gate");
-    eventually("the reply is stored", || {
-        page.click("#send");
-        let told = page.text("#sent.good, #sent.bad");
-        told.contains("is sealed").then_some(()).ok_or(told)
-    });
+    send(&mut page);
     page.assert_clean(&url);
     eventually("she has it", || {
         let ran = room.run("replies --home ana --out answers");
@@ -132,25 +136,22 @@ fn a_reply_arrives_once_despite_a_lost_answer_a_second_click_or_a_reload() {
     page.click("#send");
     page.shows("#sent.bad", "may have arrived");
     loses.store(false, Relaxed);
-    eventually("the reply is stored", || {
-        page.click("#send");
-        let told = page.text("#sent.good, #sent.bad");
-        told.contains("is sealed").then_some(()).ok_or(told)
-    });
+    send(page);
     page.click("#send");
     assert!(page.text("#sent").contains("is sealed"));
     page.shows("#replied", "You replied on");
 
     fs::write(room.path("map"), "draft").unwrap();
-    let input = page.call("Runtime.evaluate", json!({"expression": "document.getElementById('attach')"}));
-    page.call("DOM.setFileInputFiles", json!({"files": [room.path("map")], "objectId": input["result"]["objectId"]}));
-    page.until("document.getElementById('attach').files[0]?.size");
-    fs::remove_file(room.path("map")).unwrap();
+    page.pick_file("#attach", &room.path("map"));
+    page.shows("#attached", "5 bytes");
+    let edited = fs::File::create(room.path("map")).unwrap();
+    (&edited).write_all(b"the final").and_then(|()| edited.set_modified(std::time::UNIX_EPOCH)).unwrap();
+    page.fill("#reply", "second");
     page.click("#send");
     page.shows("#sent.bad", "an attachment has changed");
+    page.pick_file("#attach", &room.path("map"));
+    page.until("document.getElementById('attached').textContent === 'map · 9 bytes×'");
 
-    page.choose("#attach", "map", "final");
-    page.fill("#reply", "second");
     room.network.signal("inbox", Signal::STOP);
     page.click("#send");
     let kept = || alibi_parcel::ids_in(&room.path("edna/data/desk/replies"), "").unwrap().len();
@@ -158,19 +159,88 @@ fn a_reply_arrives_once_despite_a_lost_answer_a_second_click_or_a_reload() {
     assert_eq!(page.eval("dispatchEvent(new Event('beforeunload', { cancelable: true }))"), false);
     page.eval("window.onbeforeunload = null");
     page.go(&edna.url);
-    room.network.signal("inbox", Signal::CONT);
     page.click("#items button");
+    page.shows("#replied", "if you send the same again she gets it once");
+    room.network.signal("inbox", Signal::CONT);
     page.until("/^You replied on [^;]*;/.test(document.getElementById('replied').textContent)");
-    assert_eq!(room.replies(), ["first", "second"]);
+    page.fill("#reply", "second");
+    page.pick_file("#attach", &room.path("map"));
+    page.shows("#attached", "9 bytes");
+    assert!(send(page).contains("Your earlier try had arrived"));
+
+    // Once the page has said that it is stored, the same words are meant again.
+    page.fill("#reply", "third");
+    send(page);
+    page.fill("#reply", "third");
+    page.lose_answers(Some("/reply"));
+    page.click("#send");
+    page.shows("#sent.bad", "did not answer");
+    page.lose_answers(None);
+    send(page);
+    assert_eq!(room.replies(), ["first", "second", "third", "third"]);
+}
+
+#[test]
+fn a_desk_says_what_it_cannot_know_or_has_been_changed_on_its_disk_and_loses_no_draft_when_it_stops() {
+    let mut room = Newsroom::start();
+    room.network.kill("inbox");
+    let mut edna = Page::open(&mut room.network.command(&["desk", "app", "--home", "edna"]));
+    let page = &mut edna.tab;
+    assert_eq!(page.text("#aside:not(:empty)"), "Whether any item has come is not known.");
+    room.start_inbox();
+    ["a", "b", "c"].iter().for_each(|name| fs::write(room.path(name), "scan").unwrap());
+    let ids = ["--message sailed a b c", "--message sank"].map(|arguments| room.seal(arguments));
+    let [one, other] = ids.each_ref().map(|id| room.path("edna/items").join(id));
+    let open = |page: &mut Browser, which: usize| page.click(&format!("#items [value='{}']", ids[which]));
+    room.tend_outbox();
+    page.until("document.querySelectorAll('#items .good').length === 2");
+    room.network.kill("inbox");
+
+    open(page, 0);
+    page.shows("#message", "sailed");
+    page.fill("#reply", "to the first");
+    fs::write(one.join("files/a"), "scam").and_then(|()| fs::remove_file(one.join("files/b"))).unwrap();
+    page.click("#files a");
+    page.shows("#verified.bad", "a was not saved: on this computer, it has been changed");
+    assert_eq!(page.eval(&format!("fetch('items/{}/file/files%2Fa').then((answer) => answer.ok)", ids[0])), false);
+    fs::write(one.join("message.txt"), "failed").unwrap();
+    open(page, 0);
+    page.shows("#altered", "its message has been changed, and 1 file of it is no longer as it was sent");
+    page.shows("#files :nth-child(2) .bad", "is gone");
+    assert!(!page.text("#item").contains("failed"));
+    assert_eq!(fs::read(page.download("#files li:last-child a").1).unwrap(), b"scan");
+    for name in ["message.txt", "files.json"] {
+        fs::copy(other.join(name), one.join(name)).unwrap();
+    }
+    open(page, 0);
+    page.shows("#altered", "its list of files has been changed");
+    assert!(!page.text("#item").contains("sank"));
+
+    fs::remove_dir_all(&one).unwrap();
+    page.eval("document.querySelector('#items [aria-current=true]')?.click()");
+    page.shows("#altered", "its folder is gone");
+    room.start_inbox();
+    page.click("#fetch");
+    page.shows("#message", "sailed");
+    page.until("document.getElementById('altered').textContent === ''");
+
+    open(page, 1);
+    page.fill("#reply", "to the second");
+    drop(edna.program);
+    page.await_address("blob:");
+    page.shows("#stopped", "Alibi has stopped");
+    let kept = page.until("document.readyState === 'complete' && document.body.textContent").to_string();
+    let parts = [&ids[0][..6], "to the first", &ids[1][..6], "to the second"].map(|part| kept.find(part).expect(part));
+    assert!(parts.is_sorted(), "{kept}");
 }
 
 #[test]
 fn a_running_desk_takes_a_new_network_file_and_lists_two_spellings_of_a_story_as_one() {
     let room = Newsroom::start();
     room.add_editor("nina", "caf\u{e9}");
-    for story in ["caf\u{e9}", "cafe\u{301}"] {
-        room.run(&format!("post --home ana --later --message news --story {story}")).ok();
-    }
+    let post =
+        |story: &str| _ = room.network.run(&["post", "--home", "ana", "--later", "-m", "news", "--story", story]).ok();
+    ["caf\u{e9}", "cafe\u{301}"].into_iter().for_each(post);
     room.tend_outbox();
     let (path, network) = (room.path("nina/network.toml"), Network::of(&Home::new(room.path("nina"))).unwrap());
     let (current, other) = (fs::read_to_string(&path).unwrap(), || Identity::generate().public().to_string());
@@ -182,6 +252,13 @@ fn a_running_desk_takes_a_new_network_file_and_lists_two_spellings_of_a_story_as
     alibi_base::files::write_durably(&path, current.as_bytes()).unwrap();
     nina.tab.until("document.querySelectorAll('#items button').length === 2");
     assert_eq!(nina.tab.eval("document.getElementById('story').length"), 2);
+
+    nina.tab.shows("#watching", "Watching");
+    ["caf\u{e9}  ", "cafe\u{301}"].into_iter().for_each(post);
+    room.tend_outbox();
+    nina.tab.until("document.querySelectorAll('#items button').length === 4");
+    nina.tab.shows("#stories", "ana to paris");
+    assert_eq!(nina.tab.eval("document.getElementById('stories').children.length"), 1);
 }
 
 #[test]

@@ -15,14 +15,14 @@ const MARKUP: &str = "secret-<img src=x onerror=\"window.broken=1\"></p> &amp; Ã
 pub struct Page {
     pub tab: Browser,
     pub url: String,
-    _program: Running,
+    pub program: Running,
 }
 
 impl Page {
     pub fn open(command: &mut Command) -> Self {
         let mut program = Running::start(command.env_remove("DISPLAY").env_remove("WAYLAND_DISPLAY"));
         let url = program.url();
-        Self { tab: Browser::open(&url), url, _program: program }
+        Self { tab: Browser::open(&url), url, program }
     }
 
     pub fn assert_clean(&mut self) {

@@ -52,7 +52,7 @@ pub fn reply(input: &[u8]) -> bool {
     fs::create_dir(&folder).unwrap();
     let received = alibi_desk::receive_reply(input, &folder);
     assert_eq!(fs::read_dir(around.path()).unwrap().count(), 1);
-    let Ok((message, paths)) = received else { return false };
+    let Ok((message, paths)) = received.map(|it| (it.message, it.paths)) else { return false };
     assert!(paths.iter().all(|path| path.canonicalize().unwrap().ancestors().nth(2) == Some(&folder)));
     assert!(paths.iter().map(|path| fs::read(path).unwrap().len()).sum::<usize>() + message.len() < input.len());
     true

@@ -1,7 +1,7 @@
 //! What the page needs to know of a circuit.
 
 use alibi_proof::{Country, Disc, Policy, Stage, Timing};
-use alibi_records::receipts::{Basis, Circuit, Limits, Link};
+use alibi_records::receipts::{Basis, Circuit, Limits, Link, story_key};
 use alibi_verify::Assessor;
 use serde::Serialize;
 
@@ -10,6 +10,8 @@ pub struct Details {
     session: String,
     reporter: String,
     story: Option<String>,
+    /// What the story's spellings share.
+    story_key: Option<String>,
     bureau: String,
     /// The places, among the page's rules, of its own policy and of the one that the audit held it to. The limits are the latter's.
     rules: [usize; 2],
@@ -56,6 +58,7 @@ impl Details {
             session: circuit.session().to_string(),
             reporter: context.session.client.to_string(),
             story: context.session.story.clone(),
+            story_key: context.session.story.as_deref().map(|label| story_key(label).into()),
             bureau: context.endpoint_name.clone(),
             rules,
             client: context.position(),

@@ -124,6 +124,8 @@ impl Page {
         struct Group {
             outcome: &'static str,
             holds: bool,
+            /// Whether they were late or lost in a lasting shift.
+            shifted: bool,
             rows: Vec<Row>,
         }
         // Of a round trip's receipts, the one that came last is the one that counts.
@@ -139,15 +141,15 @@ impl Page {
             for (_, listed) in listed.iter().filter(|((_, added), listed)| last[&id(listed)] == *added) {
                 let row = shared.row(listed, &self.assessor);
                 match listed.shift(*outcome, report) {
-                    Some(shift) => shifted.push((Reverse(shift.rise_us()), row)),
+                    Some(shift) => shifted.push((Reverse(shift.rise_us()), outcome.name(), row)),
                     None => rows.push(row),
                 }
             }
-            groups.push(Group { outcome: outcome.name(), holds: outcome.holds(), rows });
+            groups.push(Group { outcome: outcome.name(), holds: outcome.holds(), shifted: false, rows });
         }
-        shifted.sort_by_key(|(rise, _)| *rise);
-        let rows = shifted.into_iter().map(|(_, row)| row).collect();
-        groups.insert(0, Group { outcome: "Lasting shift", holds: false, rows });
+        shifted.sort_by_key(|(rise, ..)| *rise);
+        let group = |(_, outcome, row)| Group { outcome, holds: false, shifted: true, rows: vec![row] };
+        groups.splice(..0, shifted.into_iter().map(group));
         groups.retain(|group| !group.rows.is_empty());
         #[derive(Serialize)]
         struct Data {

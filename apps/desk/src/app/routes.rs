@@ -1,7 +1,7 @@
 //! What the page may ask. `alibi-web` has decided who may.
 
 use std::fs::File;
-use std::io::{self, BufRead};
+use std::io::{self, BufRead, Read};
 use std::sync::Arc;
 
 use alibi_base::Hash;
@@ -9,9 +9,9 @@ use alibi_parcel::{Draft, MESSAGE, Sources, as_posted};
 use alibi_protocol::mail::ItemId;
 use alibi_protocol::upload::measure;
 use alibi_records::item::Listed;
-use alibi_verify::Listing;
+use alibi_verify::{Certificate, Listing};
 use alibi_web::{Answer, assets, download, live};
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::response::Response;
@@ -22,7 +22,8 @@ use serde::Serialize;
 use tokio::task::spawn_blocking;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
-use super::{App, upload};
+use super::App;
+use super::upload::{self, Upload};
 use crate::Replied;
 use crate::folder::{Folder, inside};
 use crate::reply::Written;
@@ -32,13 +33,23 @@ type Shared = State<Arc<App>>;
 /// What an item holds.
 #[derive(Serialize)]
 struct Opened {
+    /// Only ever as its sender signed it.
     message: String,
-    files: Vec<Listed>,
+    files: Vec<Shown>,
+    /// Why the message, or the list of files too, is left out.
+    flaw: Option<String>,
     /// What `alibi verify` prints, or why it fails.
     certificate: Result<String, String>,
     /// What its facts are about, in words.
     policy: Option<String>,
     replies: Vec<Written>,
+}
+
+#[derive(Serialize)]
+struct Shown {
+    path: String,
+    size: u64,
+    flaw: Option<String>,
 }
 
 pub fn all(app: Arc<App>) -> Router {
@@ -47,6 +58,7 @@ pub fn all(app: Arc<App>) -> Router {
         ("desk/page/desk.css", include_str!("../../page/desk.css")),
         ("desk/page/desk.js", include_str!("../../page/desk.js")),
         ("desk/page/item.js", include_str!("../../page/item.js")),
+        ("desk/page/reply.js", include_str!("../../page/reply.js")),
         ("desk/page/watch.js", include_str!("../../page/watch.js")),
     ]);
     Router::new()
@@ -56,6 +68,7 @@ pub fn all(app: Arc<App>) -> Router {
         .route("/clear", post(async |State(app): Shared, Json(ids): Json<Vec<Hash>>| app.watch.clear(&ids)))
         .route("/items/{id}", get(open))
         .route("/items/{id}/file/{path}", get(give_file))
+        .route("/items/{id}/intact/{path}", post(async |app, path| intact(app, path).await.map(drop)))
         .route("/items/{id}/verify/{path}", post(verify_own))
         .route("/items/{id}/verify-copy/{name}", post(verify_copy))
         .route("/items/{id}/reply", post(reply))
@@ -78,25 +91,50 @@ fn reader(body: Body) -> impl BufRead + Send {
 async fn open(State(app): Shared, Path(id): Path<ItemId>) -> Answer<Json<Opened>> {
     let open = move || {
         let folder = app.folder(id)?;
-        let message = std::fs::read_to_string(folder.path.join(MESSAGE)).context(MESSAGE)?;
-        let files = Listing::read(&folder.path)?.files.into_iter().filter(|file| file.path != MESSAGE).collect();
+        let (mut files, mut message) = (Vec::new(), String::new());
+        let mut read = || {
+            let (words, others): (Vec<_>, _) = folder.listed()?.into_iter().partition(|file| file.path == MESSAGE);
+            let flaw = |file: &Listed| folder.glance(file).err().map(|why| why.to_string());
+            files.extend(others.into_iter().map(|it| Shown { flaw: flaw(&it), size: it.size, path: it.path }));
+            for listed in words {
+                folder.intact(&listed).map_err(|why| anyhow!("its message {why}"))?.read_to_string(&mut message)?;
+            }
+            anyhow::Ok(())
+        };
+        let flaw = read().err().map(|why| format!("{why:#}"));
         let certified = folder.certified(|it, _| (it.to_string(), alibi_places::describe(&it.word.policy)));
         let policy = certified.as_ref().ok().map(|(_, policy)| policy.clone());
         let certificate = certified.map(|(text, _)| text).map_err(|why| format!("{why:#}"));
-        anyhow::Ok(Opened { message, files, certificate, policy, replies: app.desk.replies_to(id)? })
+        anyhow::Ok(Opened { message, files, flaw, certificate, policy, replies: app.desk.replies_to(id)? })
     };
     Ok(Json(spawn_blocking(open).await??))
 }
 
-async fn give_file(State(app): Shared, Path((id, path)): Path<(ItemId, String)>) -> Answer<Response> {
-    let file = tokio::fs::File::open(inside(&app.folder(id)?.path, &path)?).await?;
-    Ok(download(path.rsplit('/').next().unwrap_or_default(), file))
+/// One of the item's files, if it is as it was sent; or the certificate or the list, which `alibi verify` checks.
+async fn intact(State(app): Shared, Path((id, path)): Path<(ItemId, String)>) -> Answer<File> {
+    let open = move || {
+        let folder = app.folder(id)?;
+        inside(&folder.path, &path)?;
+        let opened = match &*path {
+            Certificate::FILE | Listing::FILE => folder.open(&path),
+            _ => {
+                folder.intact(folder.listed()?.iter().find(|it| it.path == path).context("the item has no such file")?)
+            }
+        };
+        opened.map_err(|why| anyhow!("on this computer, it {why}"))
+    };
+    Ok(spawn_blocking(open).await??)
+}
+
+async fn give_file(app: Shared, path: Path<(ItemId, String)>) -> Answer<Response> {
+    let name = path.1.rsplit('/').next().unwrap_or_default().to_owned();
+    Ok(download(&name, tokio::fs::File::from_std(intact(app, path).await?)))
 }
 
 async fn verify_own(State(app): Shared, Path((id, path)): Path<(ItemId, String)>) -> Answer<Json<String>> {
     let folder = app.folder(id)?;
     let verify = move || {
-        let file = measure(File::open(inside(&folder.path, &path)?)?)?;
+        let file = measure(folder.open(&path).map_err(|why| anyhow!("on this computer, it {why}"))?)?;
         folder.verify(|contents| contents.at(&path, file))
     };
     Ok(Json(spawn_blocking(verify).await??))
@@ -115,7 +153,8 @@ async fn reply(State(app): Shared, Path(id): Path<ItemId>, body: Body) -> Answer
     let (body, shared) = (reader(body), app.clone());
     let gather = move || {
         let draft = Draft::begin_in(&shared.desk.data.join("uploads"))?;
-        let (message, paths) = upload::receive(body, draft.path())?;
+        let Upload { message, paths, told } = upload::receive(body, draft.path())?;
+        shared.desk.note_told(&told)?;
         anyhow::Ok((Sources::gather(message.into_bytes(), &paths, &shared.desk.home)?, draft))
     };
     // It goes on if the page is closed or reloaded.

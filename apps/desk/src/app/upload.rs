@@ -5,6 +5,7 @@ use std::io::{self, BufRead, Read};
 use std::path::{Path, PathBuf};
 
 use alibi_parcel::{MAX_FILES_BYTES, MOST_ENTRIES};
+use alibi_protocol::mail::ItemId;
 use anyhow::{Context, ensure};
 use serde::Deserialize;
 
@@ -17,13 +18,23 @@ struct Head {
     message: String,
     /// Each one's name and size.
     files: Vec<(String, u64)>,
+    #[serde(default)]
+    told: Vec<ItemId>,
 }
 
-/// Writes the files below `folder`. Returns the message, and their paths.
-pub fn receive(mut body: impl BufRead, folder: &Path) -> anyhow::Result<(String, Vec<PathBuf>)> {
+pub struct Upload {
+    pub message: String,
+    pub paths: Vec<PathBuf>,
+    /// The earlier replies that the page has shown as stored.
+    pub told: Vec<ItemId>,
+}
+
+/// Writes the files below `folder`.
+pub fn receive(mut body: impl BufRead, folder: &Path) -> anyhow::Result<Upload> {
     let mut line = Vec::new();
     (&mut body).take(LONGEST_HEAD).read_until(b'\n', &mut line)?;
-    let Head { message, files } = serde_json::from_slice(&line).context("the reply is too long, or was cut short")?;
+    let Head { message, files, told } =
+        serde_json::from_slice(&line).context("the reply is too long, or was cut short")?;
     let bytes = files.iter().map(|(_, size)| *size).fold(0, u64::saturating_add);
     ensure!(
         bytes <= MAX_FILES_BYTES && files.len() <= MOST_ENTRIES,
@@ -38,7 +49,7 @@ pub fn receive(mut body: impl BufRead, folder: &Path) -> anyhow::Result<(String,
         ensure!(io::copy(&mut (&mut body).take(size), &mut file)? == size, "{name:?} was cut short");
         Ok(path)
     };
-    Ok((message, files.into_iter().enumerate().map(write).collect::<Result<_, _>>()?))
+    Ok(Upload { message, paths: files.into_iter().enumerate().map(write).collect::<Result<_, _>>()?, told })
 }
 
 #[cfg(test)]
@@ -49,7 +60,7 @@ mod tests {
     fn a_reply_is_taken_only_whole_and_its_files_stay_in_its_folder() {
         let take = |body: &str| {
             let folder = tempfile::tempdir().unwrap();
-            let (message, paths) = receive(body.as_bytes(), folder.path()).ok()?;
+            let Upload { message, paths, .. } = receive(body.as_bytes(), folder.path()).ok()?;
             Some((message, Vec::from_iter(paths.iter().map(|path| fs::read_to_string(path).unwrap()))))
         };
         let body = "{\"message\":\"a\\nb\",\"files\":[[\"map\",2],[\"map\",0],[\"last\",3]]}\n1\n234";

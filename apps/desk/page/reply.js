@@ -1,0 +1,102 @@
+// Her replies, while she writes and sends them.
+
+import { Unanswered, byId, call, chip, isAsPicked, isReadable, keepDrafts, size, when } from "../../web/page/web.js";
+
+/**
+ * @import { Item } from "./item.js"
+ * @typedef {{item: Item, message: string, files: File[], isSending: boolean, mayHaveGone: boolean, tone: string, note: string}} Draft
+ * @typedef {{id: string, bureau: string, had_arrived: boolean}} Replied
+ */
+
+const ONCE = "The reply may have arrived, and if you send the same again she gets it once";
+const [reply, attach] = [byId("reply", HTMLTextAreaElement), byId("attach", HTMLInputElement)];
+/** @type {Map<string, Draft>} Each item has its own, so that words meant for one reporter never go to another. */
+const drafts = new Map();
+/** @type {string[]} The replies that this page has shown as stored. The same words are a new reply only after those. */
+const told = [];
+/** @type {Draft | undefined} */
+let shown;
+
+/** @param {Item} item */
+export function showDraft(item) {
+  shown = drafts.get(item.id) ?? { item, message: "", files: [], isSending: false, mayHaveGone: false, tone: "", note: "" };
+  drafts.set(item.id, shown);
+  draw();
+}
+
+/** @type {(draft: Draft, changes: Partial<Draft>) => void} */
+function change(draft, changes) {
+  Object.assign(draft, changes);
+  if (draft === shown && reply.isConnected) draw();
+}
+
+function draw() {
+  const draft = /** @type {Draft} */ (shown);
+  const remove = (/** @type {File} */ file) => draft.isSending || change(draft, { files: draft.files.filter((it) => it !== file) });
+  reply.value = draft.message;
+  byId("attached", HTMLElement).replaceChildren(...draft.files.map((file) => chip(`${file.name} · ${size(file.size)}`, () => remove(file))));
+  byId("answer", HTMLFieldSetElement).disabled = draft.isSending;
+  Object.assign(byId("sent", HTMLElement), { className: `notice ${draft.tone}`, textContent: draft.note });
+}
+
+const isSound = async (/** @type {File} */ file) => (await isAsPicked(file)) && isReadable(file);
+
+/** A file that she picks again takes the place of the one that was picked before. @type {(draft: Draft, picked: File[]) => Promise<void>} */
+async function add(draft, picked) {
+  const before = draft.files;
+  change(draft, { files: [...before, ...picked], tone: "", note: "" });
+  for (const old of before) {
+    const namesakes = picked.filter((file) => file.name === old.name);
+    if (namesakes.length && !(await isSound(old))) change(draft, { files: draft.files.filter((file) => file !== old) });
+  }
+}
+
+/** @param {Draft} draft @returns {Promise<Replied>} */
+async function send(draft) {
+  const checkFiles = async () => {
+    for (const file of draft.files) {
+      if (!(await isSound(file))) throw new Error(`an attachment has changed since you picked it, or cannot be read. Pick “${file.name}” again`);
+    }
+  };
+  await checkFiles();
+  const head = JSON.stringify({ message: draft.message, files: draft.files.map((file) => [file.name, file.size]), told });
+  draft.mayHaveGone = true;
+  return call(`items/${draft.item.id}/reply`, new Blob([head, "\n", ...draft.files])).catch(async (why) => {
+    if (!(why instanceof Unanswered)) throw why;
+    await checkFiles();
+    throw new Error(`${why.message}. ${ONCE}`);
+  });
+}
+
+/** @param {Replied} replied */
+function stored({ id, bureau, had_arrived }) {
+  told.push(id);
+  const once = had_arrived ? " Your earlier try had arrived, and she gets it once." : "";
+  return { message: "", files: [], mayHaveGone: false, tone: "good", note: `Your reply is sealed, and stored at ${bureau} for the reporter to fetch.${once}` };
+}
+
+const isWritten = (/** @type {Draft} */ draft) => draft.message !== "" || draft.files.length > 0;
+
+reply.oninput = () => shown && (shown.message = reply.value);
+byId("pick", HTMLElement).onclick = () => attach.click();
+attach.onchange = () => {
+  if (shown) add(shown, [...(attach.files ?? [])]);
+  // Otherwise a browser does not tell of the same file being picked again.
+  attach.value = "";
+};
+byId("send", HTMLElement).onclick = async () => {
+  const draft = shown;
+  if (!draft || draft.isSending || !isWritten(draft)) return;
+  change(draft, { isSending: true, tone: "", note: "Sealing and sending…" });
+  const outcome = await send(draft).then(stored, (why) => ({ tone: "bad", note: `Not confirmed: ${why.message}.` }));
+  change(draft, { ...outcome, isSending: false });
+};
+window.onbeforeunload = (event) => {
+  if ([...drafts.values()].some(isWritten)) event.preventDefault();
+};
+keepDrafts(() => [...drafts.values()].map(({ item, message, files, mayHaveGone }) => ({
+  title: `Your reply to ${item.sender}, on item ${item.id.slice(0, 6)} of “${item.story}”, written ${when(item.written_ms)}`,
+  message,
+  files: files.map((file) => file.name),
+  mayHaveGone,
+})));
