@@ -79,7 +79,7 @@ fn main() -> ExitCode {
             | Command::Receipts(receipts::Command::Log { .. })
     );
     let printed = |code| output::outcome().map(|()| code).context("cannot write to standard output");
-    let code = run(cli).and_then(printed).unwrap_or_else(|error| {
+    let code = run(cli, is_node).and_then(printed).unwrap_or_else(|error| {
         eprintln!("alibi: {error:#}");
         ExitCode::from(if error.chain().any(|cause| cause.is::<BadInput>()) { 2 } else { 1 })
     });
@@ -91,7 +91,8 @@ fn main() -> ExitCode {
     code
 }
 
-fn run(cli: Cli) -> anyhow::Result<ExitCode> {
+fn run(cli: Cli, is_node: bool) -> anyhow::Result<ExitCode> {
+    signals::prepare(is_node)?;
     if let Some(address) = cli.metrics {
         scrapes::serve(address).with_context(|| format!("cannot serve metrics at {address}"))?;
     }

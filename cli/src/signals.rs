@@ -13,7 +13,7 @@ const TIME_TO_CLOSE: Duration = Duration::from_secs(25);
 
 /// A handler can never be removed, so this has it end the process as if there were none.
 static IS_FATAL: AtomicBool = AtomicBool::new(true);
-static IS_WATCHED: AtomicBool = AtomicBool::new(false);
+static IS_UNWATCHED: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(true.into()));
 static HAS_COME: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
 /// Ctrl-C and `kill`, and the terminal's closing unless `nohup` has had that ignored.
@@ -24,6 +24,29 @@ static STOPS: LazyLock<Vec<SignalKind>> = LazyLock::new(|| {
     let hangup = Some(SignalKind::hangup()).filter(|kind| !is_ignored(kind));
     [SignalKind::interrupt(), SignalKind::terminate()].into_iter().chain(hangup).collect()
 });
+
+/// Call it first. A node outlives the hangup that log rotation and `reload` send, and a container's first process,
+/// which gets only the signals that it has a handler for, ends as any other does.
+pub fn prepare(is_node: bool) -> std::io::Result<()> {
+    for kind in &*STOPS {
+        let signal = kind.as_raw_value();
+        if is_node && *kind == SignalKind::hangup() {
+            signal_hook::flag::register(signal, Arc::default())?;
+        } else if is_first_process() {
+            signal_hook::flag::register_conditional_shutdown(signal, code_after(signal), IS_UNWATCHED.clone())?;
+        }
+    }
+    Ok(())
+}
+
+fn is_first_process() -> bool {
+    std::process::id() == 1
+}
+
+/// As a shell reports a process that a signal has ended.
+fn code_after(signal: i32) -> i32 {
+    128 + signal
+}
 
 /// Ends at one of those signals, which from now on leave the process [`TIME_TO_CLOSE`].
 pub fn stop_signal() -> anyhow::Result<impl Future<Output = ()>> {
@@ -39,7 +62,7 @@ pub fn stop_signal() -> anyhow::Result<impl Future<Output = ()>> {
 /// Gives `last_words` some time before a signal that nothing listens for ends the process, whatever either is waiting
 /// for. Only the first call counts.
 pub fn end_after(time: Duration, last_words: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
-    if IS_WATCHED.swap(true, Ordering::SeqCst) {
+    if !IS_UNWATCHED.swap(false, Ordering::SeqCst) {
         return Ok(());
     }
     let mut signals = Signals::new(STOPS.iter().map(SignalKind::as_raw_value))?;
@@ -55,6 +78,9 @@ pub fn end_after(time: Duration, last_words: impl FnOnce() + Send + 'static) -> 
             std::thread::sleep(time);
         } else {
             std::thread::sleep(TIME_TO_CLOSE);
+        }
+        if is_first_process() {
+            signal_hook::low_level::exit(code_after(signal));
         }
         signal_hook::low_level::emulate_default_handler(signal).ok();
     });

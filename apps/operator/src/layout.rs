@@ -65,7 +65,23 @@ fn coordinates<'de, D: Deserializer<'de>>(from: D) -> Result<Point, D::Error> {
 /// Reads `IP:PORT` or `NAME:PORT`. A name is looked up now and never again, and IPv4 is preferred, which most relays have.
 pub fn resolve(text: &str) -> Result<SocketAddr, BadInput> {
     let found = text.to_socket_addrs().map_err(|why| BadInput(format!("cannot find {text:?} as HOST:PORT: {why}")))?;
-    found.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| BadInput(format!("{text:?} has no address")))
+    choose(text, found)
+}
+
+/// Many systems list a host's own name under a loopback address, which is not where other hosts find it.
+fn choose(text: &str, found: impl Iterator<Item = SocketAddr>) -> Result<SocketAddr, BadInput> {
+    let means_loopback = text.parse::<SocketAddr>().is_ok() || text.to_lowercase().starts_with("localhost:");
+    match found.min_by_key(|address| (is_loopback(*address), address.is_ipv6())) {
+        None => Err(BadInput(format!("{text:?} has no address"))),
+        Some(address) if is_loopback(address) && !means_loopback => Err(BadInput(format!(
+            "on this host {text:?} is {address}, which no other host can reach; write its IP address instead"
+        ))),
+        Some(address) => Ok(address),
+    }
+}
+
+fn is_loopback(address: SocketAddr) -> bool {
+    address.ip().to_canonical().is_loopback()
 }
 
 fn address<'de, D: Deserializer<'de>>(from: D) -> Result<SocketAddr, D::Error> {
@@ -114,8 +130,11 @@ fn check_name_within(name: &str, most_bytes: usize) -> Result<(), BadInput> {
     Ok(())
 }
 
-/// A node calls the others from the one port at which it listens.
-pub fn check_family(address: SocketAddr, of_network: SocketAddr) -> Result<(), BadInput> {
+/// Refuses an address that another node could not call. A node calls the others from the one port at which it listens.
+pub fn check_reach(address: SocketAddr, of_network: SocketAddr) -> Result<(), BadInput> {
+    if is_loopback(address) && !is_loopback(of_network) {
+        return Err(BadInput(format!("{address} is a loopback address, which the node at {of_network} cannot reach")));
+    }
     if address.is_ipv4() != of_network.is_ipv4() {
         return Err(BadInput(format!(
             "{address} and {of_network} cannot call each other: the cooperative's nodes must be all on IPv4 or all on IPv6"
@@ -181,5 +200,20 @@ impl Layout {
             (self.endpoints.iter().any(|site| site.services.is_empty()), "an endpoint lists no service"),
         ];
         faults.iter().find(|(found, _)| *found).map_or(Ok(()), |(_, why)| Err(BadInput::new(why)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_node_gets_a_loopback_address_unless_all_are_meant_to() {
+        let [own, public] = ["127.0.1.1:7000", "192.0.2.1:7000"].map(|text| text.parse().unwrap());
+        assert!(choose("one.example.org:7000", [own].into_iter()).unwrap_err().0.contains("no other host"));
+        assert_eq!(choose("one.example.org:7000", [own, public].into_iter()).unwrap(), public);
+        assert!(["localhost:7000", "127.0.1.1:7000"].iter().all(|text| choose(text, [own].into_iter()).is_ok()));
+        // The second is how such an address is replaced.
+        assert!(check_reach(own, public).is_err() && check_reach(public, own).is_ok());
     }
 }

@@ -11,6 +11,7 @@ mod instances;
 mod keys;
 mod layout;
 mod lock;
+mod names;
 mod nodes;
 mod orders;
 mod peers;
@@ -31,9 +32,9 @@ mod witnesses;
 
 pub use folder::Folder;
 pub use layout::{Layout, resolve};
+pub use names::names_in;
 pub use nodes::init;
 pub use orders::reads_as_orders;
-pub use people::names_in;
 pub use restoring::Restore;
 pub use retention::Retention;
 pub use session::Session;

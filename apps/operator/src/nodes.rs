@@ -11,7 +11,7 @@ use anyhow::ensure;
 
 use crate::homes::{Homes, Program};
 use crate::instances::check_one_inbox;
-use crate::layout::check_family;
+use crate::layout::check_reach;
 use crate::peers::{directory_replica, log_member, new_keys};
 use crate::session::Change;
 use crate::strays::{Started, started, strays, taken_back};
@@ -40,7 +40,7 @@ pub fn init(layout: &Layout, path: &Path) -> anyhow::Result<Vec<Home>> {
     if let Some((_, missing)) = needs.iter().find(|(missing, _)| *missing) {
         return Err(BadInput(format!("a new network's layout needs `{missing}`")).into());
     }
-    layout.addresses().try_for_each(|address| check_family(address, layout.directory[0]))?;
+    layout.addresses().try_for_each(|address| layout.addresses().try_for_each(|other| check_reach(address, other)))?;
     check_one_inbox(&layout.instances(), &[])?;
     let replicas = new_keys(&layout.directory);
     let directory = replicas.iter().map(|(_, peer)| directory_replica(*peer)).collect();
@@ -126,7 +126,7 @@ fn unstarted(roster: &Roster, started: &Started, shard: u16) -> anyhow::Result<V
 impl Folder {
     /// Refuses an address that a new node could not have. Another copy of the folder may have given it away.
     pub(crate) fn check_new_address(&self, roster: &Roster, new: SocketAddr) -> Result<(), BadInput> {
-        self.network.directory.iter().take(1).try_for_each(|replica| check_family(new, replica.address))?;
+        self.network.directory.iter().try_for_each(|replica| check_reach(new, replica.address))?;
         self.check_free(new)?;
         let has_it = |node: &&Member| matches!(node.role, Role::Log { address, .. } | Role::Planner { address } if address == new);
         roster

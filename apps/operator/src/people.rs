@@ -33,26 +33,6 @@ fn check_people(roster: &Roster, names: &[&str]) -> Result<(), BadInput> {
     taken.map_or(Ok(()), |name| Err(BadInput(format!("{name:?} is the name of a node; give her another"))))
 }
 
-/// The names in a text that has one a line, or in a spreadsheet's one column. Blank lines, and the spaces around a name, are left out.
-pub fn names_in(text: &str) -> Result<Vec<String>, BadInput> {
-    let lines = (1..).zip(text.lines().flat_map(|line| line.split('\r')).map(str::trim));
-    let read = |(number, line)| name_in(line).map_err(|why| BadInput(format!("line {number}: {why}"))).transpose();
-    let names: Vec<_> = lines.filter_map(read).collect::<Result<_, _>>()?;
-    Some(names).filter(|names| !names.is_empty()).ok_or(BadInput::new("it has no name; write one a line"))
-}
-
-fn name_in(line: &str) -> Result<Option<String>, BadInput> {
-    let mut name = line.to_owned();
-    if line.starts_with('"') {
-        let row = csv::Reader::from_reader(line.as_bytes()).headers().map_err(BadInput::new)?.clone();
-        if row.len() != 1 || line.len() < 2 || !line.ends_with('"') {
-            return Err(BadInput::new("it is not one name in quotes; save only the column of names"));
-        }
-        name = row[0].trim().to_owned();
-    }
-    (!name.is_empty()).then(|| check_persons_name(&name).map(|()| name)).transpose()
-}
-
 /// Those whom `revoke` means.
 fn revocable(roster: &Roster, who: &str) -> anyhow::Result<Vec<Member>> {
     let members = find(roster, who)?;
@@ -203,20 +183,5 @@ impl Session {
     pub async fn relays(&self) -> anyhow::Result<Vec<(PublicKey, Standing, Option<Entry>)>> {
         let (mut view, standings) = (self.view().await?, self.directory.standings().await?);
         Ok(standings.into_iter().map(|(key, standing)| (key, standing, view.entries.remove(&key))).collect())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_spreadsheets_column_gives_the_names_that_it_shows() {
-        let saved = "Ana\r\n\"Ruiz, Bea\"\r\n\"\"\r\n\"Cy \"\"Doc\"\" Lee\"\r\nOkoro, Di";
-        assert_eq!(names_in(saved).unwrap(), ["Ana", "Ruiz, Bea", "Cy \"Doc\" Lee", "Okoro, Di"]);
-        assert!(names_in(&"\u{e01}".repeat(30)).is_ok());
-        for line in ["\"Ruiz, Bea\",Madrid", "\"Ruiz\",\"Bea\"", "\"Ruiz", "\""] {
-            assert!(names_in(&format!("Ana\n{line}")).unwrap_err().0.starts_with("line 2"));
-        }
     }
 }

@@ -32,16 +32,18 @@ pub(crate) fn is_unfinished(folder: &Path) -> bool {
 impl Unfinished {
     /// Refuses a folder that holds anything but what an earlier try left.
     pub fn begin(folder: &Path) -> anyhow::Result<Self> {
-        let (mark, taken) = (folder.join(MARK), || files::blame(folder, "already exists, and is not empty"));
-        let has_more = || folder.read_dir().is_ok_and(|all| all.flatten().any(|entry| entry.file_name() != MARK));
-        if has_more() && !is_unfinished(folder) {
-            return Err(taken().into());
-        }
+        let (mark, other) = (folder.join(MARK), || files::contents_of(folder).find(|name| name != MARK));
+        let check = || match other().filter(|_| !is_unfinished(folder)) {
+            Some(name) => Err(files::blame(folder, format!("already exists, and is not empty: it has {name:?}"))),
+            None => Ok(()),
+        };
+        check()?;
         make_private_folder(folder)?;
         let mut turn = files::take_turn(&mark)?;
         // Another try may have finished meanwhile.
-        if turn.metadata()?.nlink() == 0 || has_more() && !is_unfinished(folder) {
-            return Err(taken().into());
+        check()?;
+        if turn.metadata()?.nlink() == 0 {
+            return Err(files::blame(folder, "already exists, and is not empty").into());
         }
         turn.write_all(WORDS.as_bytes())?;
         turn.sync_all()?;

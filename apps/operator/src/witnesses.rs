@@ -18,7 +18,7 @@ use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::homes::{Homes, Program};
-use crate::layout::{check_address, check_family};
+use crate::layout::{check_address, check_reach};
 use crate::lock::Locked;
 use crate::peers::new_keys;
 use crate::placing::Hosts;
@@ -143,7 +143,7 @@ impl Locked {
                 BadInput(format!("a witness is at {address} already"))
             );
             check_address(address)?;
-            self.network.directory.iter().try_for_each(|replica| check_family(address, replica.address))?;
+            self.network.directory.iter().try_for_each(|replica| check_reach(address, replica.address))?;
             if leaving.iter().all(|old| old.address != address) {
                 self.check_free(address)?;
             }

@@ -1,6 +1,5 @@
 //! The places that go by one name, and which of them she may mean.
 
-use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use alibi_proof::Country;
@@ -28,13 +27,15 @@ enum Fit {
 
 type Fitting = (&'static City, Fit);
 
-/// Each folded name with the places that it fits, the most populous cities first.
-static PLACES: LazyLock<HashMap<String, Vec<Fitting>>> = LazyLock::new(|| {
-    let mut places: HashMap<String, Vec<Fitting>> = HashMap::new();
+/// Each folded name with each place that it fits, by name and then the most populous cities first.
+///
+/// A map of lists would not fit the memory of a small relay's host.
+static PLACES: LazyLock<Vec<(Box<str>, Fitting)>> = LazyLock::new(|| {
+    let mut places: Vec<(Box<str>, Fitting)> = Vec::new();
     let mut add = |name: String, place: &'static City, fit| {
-        let fitting = places.entry(name).or_default();
-        if fitting.last().is_none_or(|(last, _)| !std::ptr::eq(*last, place)) {
-            fitting.push((place, fit));
+        let mut own = places.iter().rev().take_while(|(_, (last, _))| std::ptr::eq(*last, place));
+        if !name.is_empty() && own.all(|(known, _)| **known != name) {
+            places.push((name.as_str().into(), (place, fit)));
         }
     };
     for city in cities() {
@@ -46,18 +47,23 @@ static PLACES: LazyLock<HashMap<String, Vec<Fitting>>> = LazyLock::new(|| {
     for village in villages() {
         village.other_names.iter().chain([&village.name]).for_each(|name| add(fold(name), village, Fit::Village));
     }
-    places.remove("");
+    // Each table's places lie in its order.
+    let rank = |&(place, fit): &Fitting| (fit == Fit::Village, std::ptr::from_ref(place));
+    places.sort_unstable_by(|one, other| (&one.0, rank(&one.1)).cmp(&(&other.0, rank(&other.1))));
     places
 });
 
 pub struct Namesakes {
     name: String,
-    places: &'static [Fitting],
+    places: Vec<Fitting>,
 }
 
 impl Namesakes {
     pub fn of(name: &str) -> Self {
-        Self { name: name.into(), places: PLACES.get(&fold(name)).map_or(&[], Vec::as_slice) }
+        let folded = fold(name);
+        let from_first = PLACES[PLACES.partition_point(|(known, _)| **known < *folded)..].iter();
+        let places = from_first.take_while(|(known, _)| **known == folded).map(|(_, fitting)| *fitting).collect();
+        Self { name: name.into(), places }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -76,7 +82,7 @@ impl Namesakes {
         let is_spelling =
             |&&(city, fit): &&Fitting| fit == Fit::OtherName && !words(&self.name).starts_with(&words(city.name));
         for &(city, _) in self.places.iter().filter(is_spelling) {
-            for &(twin, fit) in Self::of(city.name).places {
+            for (twin, fit) in Self::of(city.name).places {
                 let is_twin = twin.country == city.country && matches!(fit, Fit::OwnName | Fit::Village);
                 if is_twin && !found.iter().any(|(place, _)| std::ptr::eq(*place, twin)) {
                     found.push((twin, Fit::Twin));

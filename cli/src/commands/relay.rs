@@ -1,5 +1,6 @@
 //! The volunteer's commands.
 
+use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -7,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use alibi_base::Home;
 use alibi_relay::{Settings, Status};
+use anyhow::Context;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -88,8 +90,20 @@ fn relay(start: Start) -> anyhow::Result<ExitCode> {
     Settings { network, position, listen, tcp_443, rate_mbit, monthly_gb, operator_key }.apply(&home)?;
     if let Some(place) = place {
         tracing::info!("the relay's place is {}", place.name);
+        if place.name != place.point.to_string() {
+            // The home has the place now, and only a new run is rid of the list of towns.
+            return Err(alibi_net::suspend::start_afresh_with(words_but_place())).context("cannot start afresh");
+        }
     }
     alibi_relay::run(&home, alibi_survey::run).map(|()| ExitCode::SUCCESS)
+}
+
+fn words_but_place() -> impl Iterator<Item = OsString> {
+    let mut is_its_value = false;
+    std::env::args_os().filter(move |word| {
+        let is_its_value = std::mem::replace(&mut is_its_value, word == "--place");
+        !is_its_value && word != "--place" && !word.as_encoded_bytes().starts_with(b"--place=")
+    })
 }
 
 fn status(home: &Home, wait_s: u32, json: bool) -> anyhow::Result<ExitCode> {

@@ -10,10 +10,37 @@ use serde::de::DeserializeOwned;
 
 use crate::BadInput;
 
-/// Reads UTF-8 text, without any byte-order mark.
+/// What systems put on a disk by themselves, as when it is formatted or first plugged in.
+const A_DISKS_OWN: [&str; 11] = [
+    "lost+found",
+    "System Volume Information",
+    "$RECYCLE.BIN",
+    ".Trash",
+    ".Spotlight-V100",
+    ".fseventsd",
+    ".DS_Store",
+    ".snapshot",
+    ".zfs",
+    "#recycle",
+    "@eaDir",
+];
+
+/// Reads UTF-8 text, or the UTF-16 that a byte-order mark announces, without that mark.
 pub fn read_text(path: &Path) -> Result<String, BadInput> {
-    let text = std::fs::read_to_string(path).map_err(|why| blame(path, why))?;
+    let bytes = std::fs::read(path).map_err(|why| blame(path, why))?;
+    let (text, _, is_garbled) = encoding_rs::UTF_8.decode(&bytes);
+    if is_garbled {
+        let line =
+            1 + text.chars().take_while(|&it| it != char::REPLACEMENT_CHARACTER).filter(|&it| it == '\n').count();
+        return Err(blame(path, format!("line {line} is not UTF-8 text; save the file as UTF-8, or as \"CSV UTF-8\"")));
+    }
     Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+/// The names in a folder, which may be the top of a disk, but for those that even an empty disk has.
+pub fn contents_of(folder: &Path) -> impl Iterator<Item = String> {
+    let names = folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.file_name().display().to_string());
+    names.filter(|name| !A_DISKS_OWN.iter().any(|own| name.starts_with(own)))
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, BadInput> {
@@ -75,4 +102,21 @@ pub fn take_turn(path: &Path) -> io::Result<File> {
 /// An error about a file's contents that names the file.
 pub fn blame(path: &Path, why: impl std::fmt::Display) -> BadInput {
     BadInput(format!("{}: {why}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_reads_as_windows_saves_it_or_its_first_bad_line_is_named() {
+        let (file, text) = (tempfile::NamedTempFile::new().unwrap(), "Kim\r\nJos\u{e9}\r\n");
+        let read = |bytes: Vec<u8>| std::fs::write(&file, bytes).map(|()| read_text(file.path())).unwrap();
+        let marked = format!("\u{feff}{text}");
+        for unit in [u16::to_le_bytes, u16::to_be_bytes] {
+            assert_eq!(read(marked.encode_utf16().flat_map(unit).collect()).unwrap(), text);
+        }
+        assert_eq!(read(marked.into()).unwrap(), text);
+        assert!(read(b"Kim\r\nJos\xe9\r\n".into()).unwrap_err().0.contains("line 2 is not UTF-8 text; save"));
+    }
 }

@@ -67,7 +67,9 @@ pub fn asleep_since_boot() -> Duration {
 
 /// New at each boot of the machine, when its raw clock starts anew.
 pub fn boot_id() -> std::io::Result<String> {
-    Ok(std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim().to_owned())
+    const PATH: &str = "/proc/sys/kernel/random/boot_id";
+    let named = |why| std::io::Error::other(format!("cannot read {PATH}, which `ProcSubset=pid` hides: {why}"));
+    Ok(std::fs::read_to_string(PATH).map_err(named)?.trim().to_owned())
 }
 
 /// The raw clock alone. All processes of one machine share it, and no time daemon can adjust it.

@@ -30,9 +30,10 @@ pub struct Outcome {
 pub fn back_up(folder: &Path, list: Option<&Path>, backup: &Path) -> anyhow::Result<Outcome> {
     let stores = Stores::existing(folder, list)?;
     // A first backup that was killed may have left the draft of its mark.
-    let is_draft = |entry: &std::fs::DirEntry| entry.file_name().as_encoded_bytes().starts_with(b".tmp");
-    if !is_a_backup(backup)? && backup.read_dir().is_ok_and(|entries| !entries.flatten().all(|it| is_draft(&it))) {
-        return Err(files::blame(backup, "is neither empty nor a backup of an inbox").into());
+    if !is_a_backup(backup)?
+        && let Some(name) = files::contents_of(backup).find(|name| !name.starts_with(".tmp"))
+    {
+        return Err(files::blame(backup, format!("is neither empty nor a backup of an inbox: it has {name:?}")).into());
     }
     stores.with_backup(backup)?.back_up()
 }
