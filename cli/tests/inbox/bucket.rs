@@ -1,6 +1,7 @@
 //! A store in a real S3 server, SeaweedFS, whose program `$ALIBI_TEST_WEED` names.
 
 use std::fs;
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -12,12 +13,13 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::common::gate::await_noted;
 use crate::common::{Network, THIS_BUILD, eventually};
-use crate::load::{Load, file, noise};
+use crate::load::{Load, file, message, noise};
 use crate::{PORT, await_copies, await_whole, bucket_at, call_roll, lose, site, start};
 
 const S3_PORT: u16 = 8333;
 /// Two servers at once cannot have one port, whatever their addresses.
 const OTHER_S3_PORT: u16 = 8353;
+const VERSIONED_S3_PORT: u16 = 8373;
 
 /// The first write makes the bucket.
 fn start_server(site: &mut Network, port: u16) {
@@ -63,6 +65,49 @@ fn a_bucket_may_hang_or_come_back_empty_and_can_refill_both_folders() {
     ["a", "b"].into_iter().for_each(|folder| lose(&site, folder));
     start(&mut site, "a", PORT);
     await_copies(&site, &["a", "b"], &stored);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn a_bucket_keeps_no_version_or_part_of_what_the_inbox_or_the_archive_removes() {
+    let mut site = site("");
+    let (server, inbox) = (site.address(VERSIONED_S3_PORT), site.address(PORT));
+    let call = |method: &str, path: &str, body: &str| {
+        let escape = |byte: u8| if byte.is_ascii() { char::from(byte).into() } else { format!("%{byte:02X}") };
+        let (mut curl, escaped) = (Command::new("curl"), String::from_iter(path.bytes().map(escape)));
+        curl.args(["-sf", "--noproxy", "*", "--aws-sigv4", "aws:amz:us-east-1:s3", "--user", "inbox:only-for-tests"]);
+        curl.args(["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "-H", "Content-Type: text/xml", "-X", method]);
+        curl.args(["-d", body].iter().filter(|_| !body.is_empty())).arg(format!("http://{server}/inbox{escaped}"));
+        let answer = eventually(path, || curl.output().ok().filter(|it| it.status.success()).ok_or(()));
+        String::from_utf8(answer.stdout).unwrap()
+    };
+    start_server(&mut site, VERSIONED_S3_PORT);
+    call("PUT", "/trial", "trial");
+    call("PUT", "?versioning=", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>");
+    fs::write(site.path("stores.toml"), bucket_at(&server)).unwrap();
+    start(&mut site, "a", PORT);
+    await_whole(&site, &[]);
+    let [note, tape, other] =
+        [message(&inbox, noise(1, 9)), file(&inbox, noise(2, 9)), file(&inbox, noise(3, 9))].map(Result::unwrap);
+    // As if copies had been mended, and others cut short by a crash.
+    let paths = [&*note.path, &tape.path, "day/1/chunk", &other.path, "day/12/chunk"];
+    for path in paths {
+        call("PUT", &format!("/{path}"), "once");
+        call("PUT", &format!("/{path}"), "twice");
+        call("POST", &format!("/{path}?uploads="), "");
+    }
+
+    site.run(&["inbox", "remove", "--folder", "a", "--stores", "stores.toml", &note.path, &tape.path]).ok();
+    let bucket = toml::from_str(bucket_at(&server).trim_start_matches("[[bucket]]")).unwrap();
+    alibi_stores::Store::in_bucket(&bucket).unwrap().remove_all("day/1").unwrap();
+    for (listing, tag) in [("?versions=", "<Version>"), ("?uploads=", "<Upload>")] {
+        let listed = call("GET", listing, "");
+        let has = |path: &str| {
+            let mut entries = listed.split(tag).skip(1).filter_map(|entry| entry.split("</Key>").next());
+            entries.any(|entry| entry.ends_with(&format!("<Key>{path}")))
+        };
+        assert_eq!(paths.map(has), [false, false, false, true, true], "{listed}");
+    }
 }
 
 /// Passes each connection on, and counts the listings of notes that are asked for.

@@ -123,7 +123,7 @@ pub(crate) fn stop(for_ms: u16) {
 }
 
 /// Has this process's stamps show a suspend. Only the lab calls it.
-pub(crate) fn note_suspend(asleep_ns: u64) {
+pub fn note_suspend(asleep_ns: u64) {
     SUSPENDS.asleep_ns.fetch_add(asleep_ns, Ordering::Release);
 }
 

@@ -3,12 +3,14 @@
 //! What is kept in a store, and in how many, is left to those.
 
 mod bucket;
+mod remains;
 mod store;
+mod trust;
 
 use std::path::Path;
 
 use alibi_base::{BadInput, files};
-pub use bucket::{Bucket, Caller};
+pub use bucket::{Bucket, Caller, S3};
 use serde::de::DeserializeOwned;
 pub use store::Ground;
 pub use store::{Store, version_of};

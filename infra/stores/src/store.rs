@@ -13,13 +13,13 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ClientOptions, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::bucket::plainly;
-use crate::{Bucket, Caller};
+use crate::bucket::{silent, within};
+use crate::{Bucket, Caller, S3};
 
 /// A call may take this long, and more for its bytes.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -28,6 +28,9 @@ const SLOWEST_BYTES_A_SECOND: u64 = 200_000;
 const LISTING_BYTES: u64 = 20 << 20;
 /// How long a store counts as failing, or as hung, unless it answers meanwhile.
 const GRUDGE: Duration = Duration::from_secs(20);
+/// A store that keeps a reader waiting for longer is asked last, for so many times as long.
+const SLOW: Duration = Duration::from_secs(2);
+const SHUNNED_FOR_WAITS: u32 = 10;
 /// How long another server counts as not having a bucket, before it is asked again.
 const APART_FOR: Duration = Duration::from_secs(300);
 /// A bucket far away needs many reads under way.
@@ -48,12 +51,14 @@ pub struct Store {
     root: Path,
     folder: Option<PathBuf>,
     bucket: Option<Bucket>,
+    s3: Option<S3>,
     /// By another bucket's server: whether it has this bucket too, and when that was asked.
     ways: Mutex<BTreeMap<String, (bool, Instant)>>,
     caller: Caller,
     reads: Semaphore,
     /// How the last call failed, if it did.
     failure: Mutex<Option<(ErrorKind, Instant)>>,
+    slow_until: Mutex<Instant>,
 }
 
 impl Store {
@@ -65,8 +70,8 @@ impl Store {
     }
 
     pub fn in_bucket(bucket: &Bucket) -> Result<Self, BadInput> {
-        let objects = bucket.open_with(ClientOptions::new().with_timeout_disabled())?;
-        Ok(Self { bucket: Some(bucket.clone()), ..Self::new(bucket.place(), objects)? })
+        let s3 = bucket.open()?;
+        Ok(Self { bucket: Some(bucket.clone()), s3: Some(s3.clone()), ..Self::new(bucket.place(), s3.objects)? })
     }
 
     fn new(label: String, objects: impl ObjectStore) -> Result<Self, BadInput> {
@@ -78,10 +83,12 @@ impl Store {
             root: Path::default(),
             folder: None,
             bucket: None,
+            s3: None,
             ways: Mutex::default(),
             caller,
             reads,
             failure: None.into(),
+            slow_until: Instant::now().into(),
         })
     }
 
@@ -122,6 +129,11 @@ impl Store {
         self.last_failure().is_some()
     }
 
+    /// Whether it has lately kept a reader waiting.
+    pub fn is_slow(&self) -> bool {
+        Instant::now() < *self.slow_until.lock()
+    }
+
     fn last_failure(&self) -> Option<ErrorKind> {
         self.failure.lock().filter(|(_, at)| at.elapsed() < GRUDGE).map(|(kind, _)| kind)
     }
@@ -130,11 +142,12 @@ impl Store {
         Path::parse(format!("{}/{path}", self.root)).map_err(io::Error::other)
     }
 
-    async fn attempt<T>(&self, bytes: u64, call: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
-        let outcome = match timeout(PATIENCE + Duration::from_secs(bytes / SLOWEST_BYTES_A_SECOND), call).await {
-            Ok(outcome) => outcome.map_err(plainly),
-            Err(_) => Err(silent()),
-        };
+    async fn attempt<T>(
+        &self,
+        bytes: u64,
+        call: impl Future<Output = Result<T, impl Into<anyhow::Error>>>,
+    ) -> io::Result<T> {
+        let outcome = within(PATIENCE + Duration::from_secs(bytes / SLOWEST_BYTES_A_SECOND), call).await;
         let failure = outcome.as_ref().err().map(io::Error::kind).filter(|kind| *kind != ErrorKind::NotFound);
         *self.failure.lock() = failure.map(|kind| (kind, Instant::now()));
         outcome
@@ -197,7 +210,12 @@ impl Store {
             Ok(all) => all.into_iter().map(Ok).collect(),
             Err(why) => vec![Err(why.kind()); together.len()],
         };
-        groups().zip(self.caller.wait_for(join_all(groups().map(read)))).flat_map(each).collect()
+        let began = Instant::now();
+        let answers = self.caller.wait_for(join_all(groups().map(read)));
+        if began.elapsed() > SLOW {
+            *self.slow_until.lock() = Instant::now() + began.elapsed() * SHUNNED_FOR_WAITS;
+        }
+        groups().zip(answers).flat_map(each).collect()
     }
 
     pub fn write(&self, path: &str, bytes: Vec<u8>) -> io::Result<()> {
@@ -226,14 +244,17 @@ impl Store {
         Ok(version_of(&self.caller.wait_for(self.attempt(0, self.objects.head(&self.key(path)?)))?))
     }
 
-    /// Deletes everything under a path.
+    /// Destroys everything under a path, with any old versions of it.
     pub fn remove_all(&self, path: &str) -> io::Result<()> {
         let (key, folder) = (self.key(path)?, self.folder.as_ref().map(|folder| folder.join(path)));
         let remove = async {
+            if let Some(s3) = &self.s3 {
+                s3.destroy_remains(key.as_ref()).await?;
+            }
             let Some(folder) = folder else {
                 let delete =
                     async |found: object_store::Result<ObjectMeta>| self.objects.delete(&found?.location).await;
-                return self.objects.list(Some(&key)).then(delete).try_collect().await;
+                return Ok(self.objects.list(Some(&key)).then(delete).try_collect::<()>().await?);
             };
             // A crash can leave a draft there, which `object_store` neither lists nor deletes.
             let remove = move || {
@@ -241,9 +262,7 @@ impl Store {
                     .and_then(|()| std::fs::File::open(files::folder_of(&folder))?.sync_all())
             };
             match tokio::task::spawn_blocking(remove).await? {
-                Err(why) if why.kind() != ErrorKind::NotFound => {
-                    Err(object_store::Error::Generic { store: "folder", source: why.into() })
-                }
+                Err(why) if why.kind() != ErrorKind::NotFound => Err(anyhow::Error::from(why)),
                 _ => Ok(()),
             }
         };
@@ -254,10 +273,6 @@ impl Store {
 /// Changes whenever the object is written.
 pub fn version_of(object: &ObjectMeta) -> Hash {
     Hash::of("alibi store version", &(object.size, object.last_modified.timestamp_micros(), &object.e_tag))
-}
-
-fn silent() -> io::Error {
-    io::Error::new(ErrorKind::TimedOut, "it does not answer")
 }
 
 #[cfg(test)]
@@ -316,7 +331,8 @@ mod tests {
                 line.write_all(&[*byte]).unwrap();
             }
         });
-        let read = Store::in_bucket(&bucket).unwrap().read_spans(&[("object".into(), 0..7)]);
-        assert_eq!(read, [Ok(Bytes::from("receipt"))]);
+        let store = Store::in_bucket(&bucket).unwrap();
+        assert_eq!(store.read_spans(&[("object".into(), 0..7)]), [Ok(Bytes::from("receipt"))]);
+        assert!(store.is_slow(), "other stores are now asked first");
     }
 }

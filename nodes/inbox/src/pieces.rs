@@ -141,7 +141,7 @@ impl Place for Pieces {
     }
 
     fn discard(&self, id: UploadId) -> io::Result<()> {
-        [self.path(id, OFFER), self.upload(id)].iter().try_for_each(|path| self.member().medium.remove(path))
+        [self.path(id, OFFER), self.upload(id)].iter().try_for_each(|path| self.member().medium.destroy(path))
     }
 
     fn sweep(&self) -> io::Result<()> {

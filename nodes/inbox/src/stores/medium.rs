@@ -61,6 +61,11 @@ pub trait Medium: Send + Sync {
     /// Deletes a path, and what is directly under it, if there is any.
     fn remove(&self, path: &str) -> io::Result<()>;
 
+    /// The same for what a sender sent, of which no version or part may stay.
+    fn destroy(&self, path: &str) -> io::Result<()> {
+        self.remove(path)
+    }
+
     /// Writes an item from a source, which it reads to its end first.
     fn write_item(&self, name: &Name, manifest: &Manifest, source: &mut dyn Read) -> io::Result<()>;
 

@@ -223,7 +223,7 @@ impl Member {
 
     /// Deletes a new copy if the item was removed while that was on its way, and returns whether it was.
     pub fn heed_removal(&self, name: &Name) -> io::Result<bool> {
-        Ok(self.notes_removal(name)? && self.medium.remove(&name.to_string()).map(|()| true)?)
+        Ok(self.notes_removal(name)? && self.medium.destroy(&name.to_string()).map(|()| true)?)
     }
 
     pub fn forget_removal(&self, name: &Name) -> io::Result<()> {

@@ -26,10 +26,10 @@ fn delete(member: &Member, name: &Name) -> io::Result<()> {
     if let Some(id) = name.file() {
         let spares = member.medium.list("")?.into_iter().filter(|folder| folder.starts_with(SPARE));
         for work in spares.chain(member.medium.folder().map(|_| ".".into())) {
-            [PARTIAL, CHECKED].iter().try_for_each(|stage| member.medium.remove(&format!("{work}/{stage}/{id}")))?;
+            [PARTIAL, CHECKED].iter().try_for_each(|stage| member.medium.destroy(&format!("{work}/{stage}/{id}")))?;
         }
     }
-    member.medium.remove(&name.to_string())
+    member.medium.destroy(&name.to_string())
 }
 
 impl Stores {

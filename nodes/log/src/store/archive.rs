@@ -65,7 +65,7 @@ impl Archive {
         };
         wanted.retain(|number| !found.contains_key(number));
         let mut stores = Vec::from_iter(&self.stores);
-        stores.sort_by_cached_key(|store| store.is_failing());
+        stores.sort_by_cached_key(|store| (store.is_failing(), store.is_slow()));
         for store in stores {
             if wanted.is_empty() {
                 break;
