@@ -25,7 +25,7 @@ fn a_restore_takes_no_shard_on_silence_and_counts_on_from_what_the_witnesses_hav
     let old_orders = fs::read(&orders).unwrap();
 
     switch.cut(&[COMMANDS], &LOG_PORTS);
-    network.run(&["admin", "restore", "backup", "--group", "log-0"]).fails(2, "a bureau saves to it");
+    network.run(&["admin", "restore", "backup", "--group", "log-0"]).fails(2, "the witnesses see it working");
     switch.cut(&[COMMANDS], &DIRECTORY_PORTS);
     network.run(&["admin", "restore", "backup", "--group", "directory"]).fails(2, "the witnesses see it working");
     switch.heal();
@@ -69,38 +69,26 @@ fn out_of_her_reach() -> (Network, switch::Switch) {
     (network, switch)
 }
 
-/// Pauses a restore of the shard that has looked for it in vain, until `show_life` is done.
-fn is_left_alone_after(network: &mut Network, show_life: impl FnOnce(&mut Network)) {
-    network.spawn("restore", &RESTORE_SHARD);
+#[test]
+fn a_restore_takes_no_shard_that_goes_on_only_after_it_has_looked_in_vain() {
+    let (mut network, _switch) = out_of_her_reach();
+    let signal_shard = |network: &Network, signal| {
+        LOG_PORTS.iter().for_each(|port| network.signal(&format!("log-{port}"), signal));
+    };
     let await_any = |network: &Network, words: [&str; 2]| {
         let has_one = |said: &String| words.iter().any(|it| said.contains(it));
         let said = eventually(words[0], || Some(network.log_of("restore")).filter(has_one).ok_or(()));
         assert!(!said.contains(words[1]), "{said}");
     };
-    await_any(network, ["Making sure that log-0 has stopped", "loses what it saved"]);
+    signal_shard(&network, Signal::STOP);
+    network.spawn("restore", &RESTORE_SHARD);
+    await_any(&network, ["Making sure that log-0 has stopped", "loses what it saved"]);
     network.signal("restore", Signal::STOP);
-    show_life(network);
+    signal_shard(&network, Signal::CONT);
+    network.run(&["retention", "hold", "case", "--story", "harbour", "--home", OTHER_FOLDER]).ok();
+    network.kill(ENDPOINT);
     network.signal("restore", Signal::CONT);
-    await_any(network, ["log-0 is left alone: this machine cannot reach all of it, but", "loses what it saved"]);
-}
-
-#[test]
-fn a_restore_takes_no_shard_for_one_try_that_a_bureau_did_not_finish() {
-    let (mut network, _switch) = out_of_her_reach();
-    network.kill(ENDPOINT);
-    is_left_alone_after(&mut network, |network| {
-        network.start_node(ENDPOINT);
-        network.prove("ana", "harbour", "still saved");
-    });
-}
-
-#[test]
-fn a_restore_takes_no_shard_that_only_the_witnesses_see_go_on() {
-    let (mut network, _switch) = out_of_her_reach();
-    network.kill(ENDPOINT);
-    is_left_alone_after(&mut network, |network| {
-        network.run(&["retention", "hold", "case", "--story", "harbour", "--home", OTHER_FOLDER]).ok();
-    });
+    await_any(&network, ["log-0 is left alone: this machine cannot reach all of it, but", "loses what it saved"]);
 }
 
 #[test]
@@ -110,14 +98,13 @@ fn a_restore_takes_no_shard_while_this_machine_is_cut_off_from_the_directory_too
     network.run(&RESTORE_SHARD).fails(2, "log-0 is left alone: this machine cannot reach all of it");
 }
 
-/// A try in which the shard holds an election is rightly refused, so there are several.
+/// An election moves the register too, so there are several tries.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_restore_takes_no_idle_shard_that_works_while_no_bureau_can_try_it() {
+fn a_restore_takes_no_idle_shard_that_works_while_no_bureau_can_try_it() {
     let (mut network, _switch) = out_of_her_reach();
     network.kill(ENDPOINT);
     for _ in 0..6 {
-        assert_ne!(network.run(&RESTORE_SHARD).code, Some(0), "a known issue: the shard is replaced");
+        network.run(&RESTORE_SHARD).fails(2, "the witnesses see it working");
     }
 }
 

@@ -23,6 +23,7 @@ mod options;
 mod peers;
 mod phase;
 mod process;
+mod pulse;
 mod raft;
 mod recovery;
 mod rejoining;

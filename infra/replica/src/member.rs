@@ -265,6 +265,7 @@ impl Member {
             barred,
             is_sound,
             takes_commands: self.disk.takes_commands(),
+            takes_blanks: self.disk.takes_blanks(),
             is_fit: self.fitness.is_fit() && self.is_caught_up(),
             reaches_witnesses: self.roll.reaches_witnesses(),
             was_registered: self.was_registered.load(Relaxed),

@@ -36,6 +36,7 @@ pub(crate) struct Report {
     /// Whether its machine has opened, on a disk that is not empty.
     pub is_sound: bool,
     pub takes_commands: bool,
+    pub takes_blanks: bool,
     /// Whether it could take over as leader.
     pub is_fit: bool,
     pub reaches_witnesses: bool,

@@ -65,6 +65,7 @@ impl Member {
                     self.hand_over_when_unfit(raft),
                     self.hand_over_when_unreachable(raft),
                     self.witness_unasked(),
+                    self.keep_pulse(raft),
                     self.remove_the_barred(),
                     self.ask_when_lonely(epoch),
                     self.scrub(),

@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use alibi_base::{Peer, PublicKey};
-use alibi_records::roster::Role;
 use alibi_records::witness::{EntryId, GroupName, Held, Reading};
 use alibi_replica::{Admin, Examined, Phase, Status};
 use futures_util::future::join_all;
@@ -16,14 +15,14 @@ use crate::replicas::Group;
 
 /// How often a group that is partly silent is looked for again. They are counted, so no stall of this machine uses them up.
 const LOOKS: u32 = 5;
-/// A directory that gives leases commits something more often than this.
+/// A group that works commits something every few seconds, even if it is idle or must first elect a leader.
 const LOOK_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Heard {
     /// Each group's replicas, by its shard. `None` for one that has been silent throughout.
     replicas: BTreeMap<Option<u16>, BTreeMap<Peer, Option<Status>>>,
-    /// The groups to which a bureau has just saved, or which the witnesses have seen go on.
+    /// The groups that the witnesses have seen go on.
     working: BTreeSet<GroupName>,
     /// The last entry of each group that any witness has named.
     reached: BTreeMap<GroupName, EntryId>,
@@ -33,7 +32,7 @@ pub(super) struct Heard {
 
 impl Session {
     /// A group may be slow, or out of this machine's reach only. So while a replica is silent of one that `is_at_stake`,
-    /// this asks again, has the bureaus try to save, and watches the registers. Those show a try that ended too late.
+    /// this asks again, and watches the registers.
     pub(super) async fn hear(
         &self,
         groups: &[Group],
@@ -51,11 +50,8 @@ impl Session {
                 1 => doubted.iter().for_each(|group| tell(format!("Making sure that {group} has stopped."))),
                 _ => {}
             }
-            let asks_bureaus = doubted.iter().any(|group| group.shard.is_some()) && heard.reaches_directory();
-            let saving = async { if asks_bureaus { self.shards_that_save().await } else { Ok(Vec::new()) } };
-            let (answers, saving, ()) = tokio::join!(self.ask_replicas(groups), saving, sleep(LOOK_TIME));
+            let (answers, ()) = tokio::join!(self.ask_replicas(groups), sleep(LOOK_TIME));
             heard.note_replicas(answers);
-            heard.working.extend(saving?);
             heard.note_registers(&self.await_registers().await?);
         }
         Ok(heard)
@@ -67,14 +63,6 @@ impl Session {
             answers.into_iter().map(move |(peer, status)| (shard, peer, status.ok()))
         };
         join_all(groups.iter().map(ask)).await.into_iter().flatten().collect()
-    }
-
-    async fn shards_that_save(&self) -> anyhow::Result<Vec<GroupName>> {
-        let members = self.folder.orders()?.directory.members;
-        let endpoints = members.iter().filter(|member| matches!(member.role, Role::Endpoint { .. }));
-        let checkups = join_all(endpoints.map(|endpoint| self.examine(endpoint.key))).await.into_iter().flatten();
-        let tries = checkups.flat_map(|checkup| (0..).zip(checkup.shards));
-        Ok(tries.filter(|(_, tried)| tried.is_ok()).map(|(shard, _)| GroupName::Shard(shard)).collect())
     }
 }
 
@@ -97,10 +85,6 @@ impl Heard {
             self.reached.extend(reached.map(|entry| (group, entry)));
         }
         self.witnesses.extend(reading.answers.iter().map(|answer| answer.witness));
-    }
-
-    fn reaches_directory(&self) -> bool {
-        self.running(None).next().is_some()
     }
 
     pub fn running(&self, shard: Option<u16>) -> impl Iterator<Item = (Peer, &Status)> {
@@ -137,20 +121,8 @@ impl Heard {
         if copy.is_some() && 2 * whole > self.replicas.get(&shard).map_or(0, BTreeMap::len) {
             return Some("most of its replicas are running, and have all that the copy has".into());
         }
-        let (group, sign) = match shard {
-            None => (GroupName::Directory, "the witnesses see it working"),
-            Some(shard) => (GroupName::Shard(shard), "a bureau saves to it, or the witnesses see it working"),
-        };
-        (self.working.contains(&group) && !self.silent(shard).is_empty())
-            .then(|| format!("this machine cannot reach all of it, but {sign}"))
-    }
-
-    /// Why this machine cannot tell whether a silent shard works. An idle one shows that only to a bureau.
-    pub fn blindness(&self, shard: Option<u16>) -> Option<String> {
-        let is_cut_off = self.working.contains(&GroupName::Directory) && !self.reaches_directory();
-        let why = "this machine cannot reach all of it, nor the directory, which the witnesses see working: mend the way \
-                   to the directory, or if its replicas have changed, copy the present network.toml here";
-        (is_cut_off && !self.silent(shard).is_empty()).then(|| why.into())
+        (self.working.contains(&shard.map_or(GroupName::Directory, GroupName::Shard)) && !self.silent(shard).is_empty())
+            .then(|| "this machine cannot reach all of it, but the witnesses see it working".into())
     }
 
     /// The replicas that answered, of every group.

@@ -87,7 +87,7 @@ impl Session {
         };
         let heard = self.hear(&groups, is_at_stake, &tell).await?;
         copies.retain(|copy| {
-            let objection = objection(&heard, copy).or_else(|| heard.blindness(copy.group.shard));
+            let objection = objection(&heard, copy);
             objection.inspect(|why| tell(format!("{} is left alone: {why}.", copy.group))).is_none()
         });
         let advice = "if a group has lost its majority, stop its survivors, and restore from the folder of the newest";

@@ -68,10 +68,6 @@ impl Session {
         Ok(instances)
     }
 
-    pub(crate) async fn examine(&self, endpoint: PublicKey) -> Option<Checkup> {
-        self.ask_for_checkup(Examine { endpoint, nonce: rand::random() }).await
-    }
-
     /// Waits until the endpoint has also looked through its inbox's stores.
     async fn examine_fully(&self, endpoint: PublicKey) -> Option<Checkup> {
         let (call, began) = (Examine { endpoint, nonce: rand::random() }, Instant::now());

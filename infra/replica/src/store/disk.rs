@@ -182,6 +182,11 @@ impl Disk {
         !self.is_nearly_full() && self.is_writing()
     }
 
+    /// Whether it takes an entry that holds nothing. Those leave half of the reserve to the commands that free room.
+    pub fn takes_blanks(&self) -> bool {
+        self.free_bytes() >= RESERVE_BYTES / 2 && self.is_writing()
+    }
+
     pub fn is_nearly_full(&self) -> bool {
         self.free_bytes() < RESERVE_BYTES
     }
