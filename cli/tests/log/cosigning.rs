@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Read as _, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use alibi_logbench::{Process, REPLICAS};
 use alibi_records::receipts::Day;
@@ -157,8 +157,8 @@ async fn a_log_that_was_rewritten_with_all_of_its_witnesses_gets_no_cosignature(
     warning(&room, "it holds a tree that this shard does not extend").await;
 }
 
-/// Takes any offer that starts from the size which it `holds`, and signs nothing.
-fn take_offers(listener: TcpListener, holds: &AtomicU64) {
+/// Takes any offer that starts from the size which it `holds`, and signs nothing. While it `is_mute`, its answers are lost.
+fn take_offers(listener: TcpListener, holds: &AtomicU64, is_mute: &AtomicBool) {
     for mut line in listener.incoming().flatten() {
         let mut request = BufReader::new(&line);
         let head = (&mut request).lines().map_while(Result::ok).take_while(|header| !header.is_empty());
@@ -168,25 +168,25 @@ fn take_offers(listener: TcpListener, holds: &AtomicU64) {
         let held = holds.load(Relaxed);
         let follows =
             offer.starts_with(&format!("old {held}\n")) && holds.compare_exchange(held, new, Relaxed, Relaxed).is_ok();
-        write!(line, "HTTP/1.1 {} -\r\nConnection: close\r\n\r\n{held}", if follows { 200 } else { 409 }).ok();
+        if !is_mute.load(Relaxed) {
+            write!(line, "HTTP/1.1 {} -\r\nConnection: close\r\n\r\n{held}", if follows { 200 } else { 409 }).ok();
+        }
     }
 }
 
+static NEVER: AtomicBool = AtomicBool::new(false);
+
 /// A network whose cosigner has taken an offer, and the size that it holds.
-async fn with_an_offer_taken() -> (Newsroom, std::sync::Arc<AtomicU64>) {
+async fn with_an_offer_taken(is_mute: &'static AtomicBool) -> (Newsroom, std::sync::Arc<AtomicU64>) {
     let mut room = Newsroom::start().await;
     room.save_session(room.reporter("old", never(&["RU"])).await, 2).await;
     let (listener, holds) = (TcpListener::bind("127.0.0.1:0").unwrap(), std::sync::Arc::new(AtomicU64::new(0)));
     let key = "example.org/cosigner+9c859227+BJq/Kt/5UWApLQ0dCIOMW7bAFE+mWlK5OvN911xSwNGD".into();
     let (cosigner, its) =
         (Cosigner { folder: PathBuf::new(), address: listener.local_addr().unwrap(), key }, holds.clone());
-    std::thread::spawn(move || take_offers(listener, &its));
+    std::thread::spawn(move || take_offers(listener, &its, is_mute));
     name(&mut room, &[&cosigner]).await;
-    let has_noted = |number| {
-        let mut files = room.rig.log_home(0, number).path().read_dir().unwrap().flatten();
-        files.any(|file| file.file_name().to_string_lossy().starts_with("cosigned-"))
-    };
-    eventually("every replica's note", async || (0..REPLICAS).all(has_noted).then_some(())).await.unwrap();
+    eventually("an offer", async || (holds.load(Relaxed) > 0).then_some(())).await.unwrap();
     (room, holds)
 }
 
@@ -201,7 +201,7 @@ async fn prune_and_go_on(room: &Newsroom) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn status_names_a_cosigner_that_no_proof_can_lead_on() {
-    let (room, holds) = with_an_offer_taken().await;
+    let (room, holds) = with_an_offer_taken(&NEVER).await;
     prune_and_go_on(&room).await;
     await_later_offer(&holds).await;
     // No replica has the hashes of this tree's last tile now, as none had under 0.7.0.
@@ -215,10 +215,23 @@ async fn status_names_a_cosigner_that_no_proof_can_lead_on() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cosigner_is_led_on_from_pruned_records_although_the_replica_that_offered_them_is_gone() {
-    let (mut room, holds) = with_an_offer_taken().await;
+    let (mut room, holds) = with_an_offer_taken(&NEVER).await;
     let leader = room.rig.leader(0).await.unwrap();
     room.rig.logs.remove(&(0, leader));
     prune_and_go_on(&room).await;
+    await_later_offer(&holds).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cosigner_is_led_on_although_its_answer_was_lost_and_those_records_were_pruned() {
+    static IS_MUTE: AtomicBool = AtomicBool::new(true);
+    let (room, holds) = with_an_offer_taken(&IS_MUTE).await;
+    let held = holds.load(Relaxed);
+    room.save_session(room.reporter("old", never(&["RU"])).await, 2).await;
+    prune_and_go_on(&room).await;
+    assert_eq!(holds.load(Relaxed), held);
+    IS_MUTE.store(false, Relaxed);
+    room.alibi("audit --home editor --story new", 1);
     await_later_offer(&holds).await;
 }
 
@@ -226,7 +239,7 @@ async fn a_cosigner_is_led_on_from_pruned_records_although_the_replica_that_offe
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "a known issue")]
 async fn known_issue_a_cosigner_is_led_on_from_records_that_release_0_7_pruned() {
-    let (room, holds) = with_an_offer_taken().await;
+    let (room, holds) = with_an_offer_taken(&NEVER).await;
     prune_and_go_on(&room).await;
     await_later_offer(&holds).await;
     let is_led_on = async || {

@@ -44,6 +44,12 @@ impl Frontier {
         peaks.reduce(|right, left| node_hash(&left, &right)).unwrap_or_else(|| root_of(&[]))
     }
 
+    /// The root of the `2^level` leaves from `start`, if that is one of its peaks.
+    pub fn peak(&self, start: u64, level: u32) -> Option<Hash> {
+        let is_peak = self.size >> level & 1 == 1 && start == self.size >> level >> 1 << 1 << level;
+        is_peak.then(|| self.peaks[start.count_ones() as usize])
+    }
+
     /// The tree as it was when its size was last a multiple of `2^level`.
     pub fn head_above(&self, level: u32) -> TreeHead {
         let size = self.size >> level << level;

@@ -116,8 +116,9 @@ impl Log {
 
     fn store(&mut self, record: Record, context: u32) -> Verdicts {
         let cut = self.state.cut();
-        let State { tree, segments, totals, .. } = &mut self.state;
-        tree.push(&self.files, cut, record.leaf());
+        let (State { tree, segments, totals, offers, .. }, leaf) = (&mut self.state, record.leaf());
+        offers.note_leaf(tree.size(), leaf);
+        tree.push(&self.files, cut, leaf);
         totals.count(&record);
         let mut stored = Stored::new(record, context);
         self.writer.push(segments.last_mut().expect("a segment is open"), &mut stored);

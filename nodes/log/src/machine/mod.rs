@@ -5,6 +5,7 @@ mod archiving;
 mod descent;
 mod lineage;
 mod losing;
+mod offers;
 mod released;
 mod retaining;
 mod state;
@@ -21,6 +22,7 @@ pub use archiving::{Adoption, Archival, Inventory};
 use descent::Trail;
 pub use descent::starts_with;
 pub use lineage::Branch;
+pub use offers::{CosignerId, Offers};
 use released::{FirstLost, FirstRetain};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -96,6 +98,8 @@ pub enum Command {
     },
     /// Written by a restore, for a segment that its copy never had.
     PruneAbsent(Pruned),
+    /// The present tree may be offered to these cosigners, which have reached these sizes.
+    Offer(Vec<(CosignerId, u64)>),
 }
 
 #[derive(Debug)]
@@ -176,6 +180,10 @@ impl Machine for Log {
             }
             Command::FirstLost(lost) => {
                 self.note_first_lost(lost);
+                Ok(Outcome::Done)
+            }
+            Command::Offer(cosigners) => {
+                self.state.offers.make(self.state.tree.edge(), &cosigners);
                 Ok(Outcome::Done)
             }
             Command::FirstRoll(_) => Ok(Outcome::Done),

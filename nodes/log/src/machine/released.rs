@@ -10,7 +10,7 @@ use alibi_replica::Files;
 use serde::{Deserialize, Serialize};
 
 use super::Log;
-use super::state::{FORMAT, GONE_BACK, State};
+use super::state::{FORMAT, GONE_BACK, State, WITH_OFFERS};
 use crate::days::{Print, Span};
 use crate::keeping::older;
 use crate::store::{Naming, Segment, StoredTree};
@@ -56,6 +56,10 @@ impl State {
     /// Reads a save of this release or of an earlier one.
     pub fn decode(saved: &[u8]) -> io::Result<Self> {
         match codec::decode_prefix(saved).map_err(io::Error::other)? {
+            (WITH_OFFERS, state) => {
+                let (offers, rest) = codec::decode_prefix(state).map_err(io::Error::other)?;
+                Ok(Self { offers, ..Self::decode(rest)? })
+            }
             (format @ (FORMAT | GONE_BACK), state) => Ok(Self {
                 has_gone_back: format == GONE_BACK,
                 ..Self::decode_present(state).map_err(io::Error::other)?

@@ -7,6 +7,7 @@ use alibi_base::codec;
 use alibi_records::receipts::Day;
 use serde::{Deserialize, Serialize};
 
+use super::Offers;
 use super::lineage::Lineage;
 use crate::days::{Filed, Missing};
 use crate::store::{Catalogue, Segment, Spared, StoredTree};
@@ -16,6 +17,8 @@ use crate::{Filter, Loss, Totals};
 pub const FORMAT: u32 = 5;
 /// The same, for a shard that has gone back. An earlier release would forget that, and so must not read it.
 pub const GONE_BACK: u32 = 6;
+/// The offers to cosigners, and then one of those two.
+pub const WITH_OFFERS: u32 = 7;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
@@ -41,11 +44,14 @@ pub struct State {
     /// Once the shard has an archive. It is saved after the rest.
     #[serde(skip)]
     pub catalogue: Option<Arc<Catalogue>>,
+    #[serde(skip)]
+    pub offers: Offers,
 }
 
 impl State {
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = codec::encode(&(if self.has_gone_back { GONE_BACK } else { FORMAT }, self));
+        let format = if self.has_gone_back { GONE_BACK } else { FORMAT };
+        let mut bytes = codec::encode(&(WITH_OFFERS, &self.offers, format, self));
         if let Some(catalogue) = &self.catalogue {
             codec::encode_into(&mut bytes, catalogue);
             catalogue.strays_pruned_before.iter().for_each(|day| codec::encode_into(&mut bytes, day));

@@ -599,15 +599,17 @@ async fn known_issue_a_restore_deletes_a_pruned_receipt_beside_a_held_one_that_o
 async fn a_proof_leads_on_from_a_checkpoint_whose_last_records_were_pruned() {
     let mut log = log_of_days(&[(1, 1); 3]).await;
     let (held, mut rng, context) = (log.tree(), StdRng::seed_from_u64(1), context(2, 0));
+    log.apply(Command::Offer(vec![(alibi_base::Hash::ZERO, 0)])).unwrap();
     for day in [1, 2] {
         let runs = Vec::from_iter((0..TILE_LEAVES).map(|_| (context.clone(), run(&context, &mut rng))));
         log.apply(append(&log, Day(day), &runs)).unwrap();
     }
-    let kept = Some((0, log.view(Arc::default()).tile(0).unwrap()));
     let proof = log.view(Arc::default()).consistency(held.size, log.tree().size).unwrap();
     for doomed in prunable(&log, Day(2)) {
         log.apply(order_to_prune(doomed)).unwrap();
     }
+    let log = Log::open(&SMALL, Some(&log.save()), log.files.clone()).unwrap();
+    let kept = |start, level| log.offers().node(start, level);
     assert_eq!(log.view(Arc::default()).consistency_with(held.size, log.tree().size, kept).unwrap(), proof);
 }
 

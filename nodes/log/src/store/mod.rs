@@ -44,7 +44,7 @@ use snapshots::Heads;
 pub use snapshots::{Rows, Snapshot, Snapshots, needed_snapshots};
 pub use source::Source;
 pub use spared::{Spared, with_eve};
-pub use tree::{StoredTree, tile_root};
+pub use tree::{StoredTree, padding, tile_root};
 pub use view::{ReadError, View};
 pub use writer::Writer;
 

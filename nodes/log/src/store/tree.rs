@@ -38,6 +38,10 @@ impl StoredTree {
         self.0.root()
     }
 
+    pub fn edge(&self) -> &Frontier {
+        &self.0
+    }
+
     pub fn bytes(&self) -> u64 {
         hashes_before(self.size() / TILE_LEAVES) * HASH_BYTES
     }

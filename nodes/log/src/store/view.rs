@@ -298,17 +298,14 @@ impl View {
         Ok(search.hashes(&search.records.read_as_stored(first, 1)?)?)
     }
 
-    /// A proof of consistency. If that needs a tile that is pruned, it may use one that was `kept`.
+    /// A proof of consistency. It asks `kept` for any node that is pruned, by its first leaf and its level.
     pub fn consistency_with(
         &mut self,
         old: u64,
         new: u64,
-        kept: Option<(u64, Vec<Hash>)>,
+        kept: impl Fn(u64, u32) -> Option<Hash>,
     ) -> Result<Vec<Hash>, ReadError> {
-        match self.consistency(old, new) {
-            Err(ReadError::Pruned(_)) => WithTiles(self, kept.into_iter().collect()).consistency(old, new),
-            other => other,
-        }
+        WithKept(self, kept).consistency(old, new)
     }
 
     fn search<'a>(&'a self, segment: &'a Segment) -> Result<Search<'a>, ReadError> {
@@ -327,13 +324,16 @@ impl Nodes for View {
     }
 }
 
-struct WithTiles<'a>(&'a View, TileHashes);
+struct WithKept<'a, F>(&'a mut View, F);
 
-impl Nodes for WithTiles<'_> {
+impl<F: Fn(u64, u32) -> Option<Hash>> Nodes for WithKept<'_, F> {
     type Error = ReadError;
 
     fn perfect(&mut self, start: u64, level: u32) -> Result<Hash, ReadError> {
-        self.0.node(&mut tree::Reader::new(&self.0.files), &self.1, (start, level))
+        match self.0.perfect(start, level) {
+            Err(pruned @ ReadError::Pruned(_)) => self.1(start, level).ok_or(pruned),
+            other => other,
+        }
     }
 }
 
