@@ -3,7 +3,7 @@
 import { byId, call, count, el, when } from "../../web/page/web.js";
 
 /**
- * @typedef {{id: string, story: string | null, sender: string, bureau: string, day: string, seen_ms: number, is_live: boolean, words: string}} Alert
+ * @typedef {{id: string, event: string | null, story: string | null, sender: string, sender_key: string, bureau: string, day: string, seen_ms: number, is_live: boolean, words: string}} Alert
  * @typedef {{ends: string, time_us: number, limit_us: number | null}} Stage
  * @typedef {{name: string, bureau: string, heard_ms: number, stages: Stage[]}} Reporter
  * @typedef {{label: string | null, total: number[], bars: Record<string, number[]>, reporters: Reporter[]}} Story
@@ -11,10 +11,12 @@ import { byId, call, count, el, when } from "../../web/page/web.js";
 
 const BAR_MS = 5_000;
 const BARS = 60;
+/** So many alerts of one event share a row. */
+const MANY = 3;
 let drawnAlerts = "";
 
-/** @param {{is_watching: boolean, alerts: Alert[], more_alerts: number, stories: Story[], troubles: string[]}} state */
-export function showWatch({ is_watching, alerts, more_alerts, stories, troubles }) {
+/** @param {{is_watching: boolean, alerts: Alert[], stories: Story[], troubles: string[]}} state */
+export function showWatch({ is_watching, alerts, stories, troubles }) {
   const [tone, textContent] = is_watching ? ["good", "Watching for diversions"] : ["warn", "Not in touch with the log"];
   Object.assign(byId("watching", HTMLElement), { className: `badge ${tone}`, textContent });
   byId("watch-troubles", HTMLElement).textContent = troubles.join("\n");
@@ -25,10 +27,28 @@ export function showWatch({ is_watching, alerts, more_alerts, stories, troubles 
   // A screen reader speaks the alerts each time that they are drawn.
   const ids = alerts.map((alert) => alert.id);
   if (drawnAlerts === (drawnAlerts = ids.join())) return;
-  document.title = alerts.length ? `(${alerts.length + more_alerts}) Alert · Alibi desk` : "Alibi desk";
+  document.title = alerts.length ? `(${alerts.length}) Alert · Alibi desk` : "Alibi desk";
   byId("alerts", HTMLElement).hidden = !alerts.length;
-  byId("alert-list", HTMLElement).replaceChildren(...alerts.map(alertRow), more_alerts ? el("li", {}, `And ${count(more_alerts, "older alert")}.`) : "");
+  byId("alert-list", HTMLElement).replaceChildren(...eventsOf(alerts).flatMap(eventRows));
   byId("clear", HTMLElement).onclick = () => call("clear", ids);
+}
+
+/** @param {Alert[]} alerts */
+function eventsOf(alerts) {
+  /** @type {Map<string, Alert[]>} */
+  const events = new Map();
+  for (const alert of alerts) events.set(alert.event ?? alert.id, [...(events.get(alert.event ?? alert.id) ?? []), alert]);
+  return [...events.values()];
+}
+
+/** @param {Alert[]} alerts */
+function eventRows(alerts) {
+  if (alerts.length < MANY) return alerts.map(alertRow);
+  const reporters = count(new Set(alerts.map((alert) => alert.sender_key)).size, "reporter");
+  const words = alerts[0].is_live ? `at once, ${when(alerts[0].seen_ms)}. One relay or link may have failed them all` : "while the desk was not watching";
+  return el("li", {}, el("details", {},
+    el("summary", {}, el("strong", {}, `${count(alerts.length, "alert")} of ${reporters}`), ` ${words}.`),
+    el("ul", { className: "list" }, ...alerts.map(alertRow))));
 }
 
 /** @param {Alert} alert */

@@ -1,4 +1,4 @@
-//! The lasting shifts that a desk has learned of, and handing each to the editor's program.
+//! The alerts that a desk has raised, and handing each to the editor's program.
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -6,7 +6,9 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use alibi_base::{Hash, PublicKey};
-use alibi_records::receipts::{Context, Day, Shift};
+use alibi_proof::{Borders, Reason};
+use alibi_records::receipts::{Circuits, Claim, Context, Day, Shift, story_key};
+use alibi_verify::{describe_shift, stages_of};
 use anyhow::{Context as _, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
@@ -14,14 +16,20 @@ use tokio::process::Command;
 use tokio::time::timeout;
 
 const MOST_KEPT: usize = 1_000;
-/// A diverted client tries circuit after circuit. Its shifts within this time make one alert. The log keeps no time of
-/// day, so only a desk that was watching can tell that they were.
-const ONE_EVENT_MS: u64 = 60_000;
+/// A diverted client tries circuit after circuit. All that it does within this time makes one alert.
+const ONE_ALERT_MS: u64 = 60_000;
+/// Alerts that are raised within this time of the first probably have one cause, such as a relay's death.
+const ONE_EVENT_MS: u64 = 10_000;
 const PROGRAM_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Alert {
     pub id: Hash,
+    /// The id of the first alert of those that were raised at about the same time. Release 0.8.0 kept none.
+    #[serde(default)]
+    pub event: Option<Hash>,
+    #[serde(default)]
+    pub cause: Cause,
     pub story: Option<String>,
     /// Her name, or the start of her key if the directory did not give one.
     pub sender: String,
@@ -33,11 +41,33 @@ pub struct Alert {
     pub seen_ms: u64,
     /// Whether the desk was watching when the log saved it.
     pub is_live: bool,
-    /// Counted from 1, from the reporter on.
-    pub stage: u16,
-    pub before_us: u32,
-    pub during_us: u32,
+    /// The stage that was late, counted from 1 from the reporter on.
+    pub stage: Option<u16>,
+    /// Its least time before a shift.
+    pub before_us: Option<u32>,
+    pub during_us: Option<u32>,
     pub words: String,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    #[default]
+    Shift,
+    Late,
+    Lost,
+    /// A round trip was Unproved for another reason.
+    Other,
+}
+
+/// Whose circuit a record is of, and how the desk came to read it.
+#[derive(Clone, Copy)]
+pub(crate) struct Sighting<'a> {
+    pub context: &'a Context,
+    pub day: Day,
+    pub sender: &'a str,
+    pub seen_ms: u64,
+    pub is_live: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,27 +81,72 @@ pub struct Kept {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Alerts(pub VecDeque<Kept>);
 
-impl Alert {
-    pub(crate) fn new(
-        (context, day, shift): &(Context, Day, Shift),
-        sender: String,
-        seen_ms: u64,
-        is_live: bool,
-    ) -> Self {
-        Self {
-            id: Hash::of("alibi alert 1", &(context, shift)),
+impl Sighting<'_> {
+    pub fn shift(self, shift: &Shift) -> Alert {
+        let (id, words) = (Hash::of("alibi alert 1", &(self.context, shift)), describe_shift(self.context, shift));
+        Alert {
+            stage: Some(u16::from(shift.stage) + 1),
+            before_us: Some(shift.before_us),
+            during_us: Some(shift.during_us),
+            ..self.alert(id, Cause::Shift, words)
+        }
+    }
+
+    pub fn unproved(self, claim: &Claim, reason: Reason, geometry: &Circuits) -> Alert {
+        let (context, id) = (self.context, Hash::of("alibi alert 2", &(self.context.session.id(), claim.seq)));
+        let (cause, what) = match reason {
+            Reason::TooSlow | Reason::LegTooSlow => (Cause::Late, "late"),
+            Reason::LostCell | Reason::TimedOut => (Cause::Lost, "lost"),
+            _ => return self.alert(id, Cause::Other, format!("a round trip was Unproved, since {reason}")),
+        };
+        let mut alert = self.alert(id, cause, format!("a round trip was {what}, and its circuit did not recover"));
+        if let (Ok(terms), Ok(times)) = (geometry.terms(context, Borders::current(), &context.policy), claim.measured)
+            && let Some((number, ..0)) = terms.tightest(&times)
+            && let (Some(ends), (stage, time_us)) = (stages_of(context).get(number), terms.timed(&times)[number])
+        {
+            (alert.stage, alert.during_us) = (Some(number as u16 + 1), Some(time_us));
+            let [took_ms, limit_ms] = [time_us, stage.max_rtt_us().unwrap_or(0)].map(|us| f64::from(us) / 1e3);
+            alert.words += &format!(": the stage from {ends} took {took_ms:.3} ms of at most {limit_ms:.3} ms");
+        }
+        alert
+    }
+
+    fn alert(self, id: Hash, cause: Cause, words: String) -> Alert {
+        let Self { context, day, sender, seen_ms, is_live } = self;
+        Alert {
+            id,
+            event: None,
+            cause,
             story: context.session.story.clone(),
-            sender,
+            sender: sender.into(),
             sender_key: context.session.client,
             bureau: context.endpoint_name.clone(),
             day: day.to_string(),
             seen_ms,
             is_live,
-            stage: u16::from(shift.stage) + 1,
-            before_us: shift.before_us,
-            during_us: shift.during_us,
-            words: alibi_verify::describe_shift(context, shift),
+            stage: None,
+            before_us: None,
+            during_us: None,
+            words,
         }
+    }
+}
+
+impl Alert {
+    /// Whether the editor, who has this one before her, learns nothing from the other.
+    ///
+    /// The log keeps no time of day, so only a desk that was watching can tell that two were close. What it missed makes an
+    /// alert for each shift, and otherwise one for each day.
+    fn covers(&self, other: &Self) -> bool {
+        let is_close = match (self.is_live, other.is_live) {
+            (true, true) => true,
+            (false, false) => other.cause != Cause::Shift && self.day == other.day,
+            _ => false,
+        };
+        self.sender_key == other.sender_key
+            && self.story.as_deref().map(story_key) == other.story.as_deref().map(story_key)
+            && is_close
+            && self.seen_ms.abs_diff(other.seen_ms) < ONE_ALERT_MS
     }
 
     /// A sender chooses the story's label. So the alert goes only to standard input, and no shell or argument gets any of it.
@@ -89,19 +164,24 @@ impl Alert {
 }
 
 impl Alerts {
+    pub fn is_news(&self, alert: &Alert) -> bool {
+        !self.0.iter().any(|kept| kept.alert.id == alert.id || !kept.is_cleared && kept.alert.covers(alert))
+    }
+
     /// Returns whether it is news.
     pub fn add(&mut self, alert: Alert) -> bool {
-        let covers = |Kept { alert: known, is_cleared, .. }: &Kept| {
-            let is_recent = known.is_live && alert.is_live && known.seen_ms.abs_diff(alert.seen_ms) < ONE_EVENT_MS;
-            known.id == alert.id
-                || is_recent && !is_cleared && (known.sender_key, &known.story) == (alert.sender_key, &alert.story)
-        };
-        let is_news = !self.0.iter().any(covers);
-        if is_news {
-            self.0.truncate(MOST_KEPT - 1);
-            self.0.push_front(Kept { alert, is_cleared: false, is_announced: false });
+        if !self.is_news(&alert) {
+            return false;
         }
-        is_news
+        let begins_its_event = |first: &&Kept| {
+            let is_close = first.alert.seen_ms.abs_diff(alert.seen_ms) < ONE_EVENT_MS;
+            first.alert.event == Some(first.alert.id) && !first.is_cleared && is_close
+        };
+        let event = Some(self.0.iter().find(begins_its_event).map_or(alert.id, |first| first.alert.id));
+        self.0.push_front(Kept { alert: Alert { event, ..alert }, is_cleared: false, is_announced: false });
+        // One that has yet to be told of is never dropped.
+        while self.0.len() > MOST_KEPT && self.0.pop_back_if(|oldest| oldest.is_announced).is_some() {}
+        true
     }
 
     pub fn change(&mut self, id: Hash, change: impl FnMut(&mut Kept)) {
@@ -115,8 +195,24 @@ mod tests {
 
     fn alert(id: u8, sender: u8, seen_s: u64) -> Alert {
         let (id, sender_key, seen_ms) = (Hash([id; 32]), PublicKey([sender; 32]), seen_s * 1_000);
-        let (story, [sender, bureau, day, words], stage, before_us, during_us) = Default::default();
-        Alert { id, story, sender, sender_key, bureau, day, seen_ms, is_live: true, stage, before_us, during_us, words }
+        let (story, [sender, bureau, day, words], stage, [before_us, during_us], event, cause) = Default::default();
+        let is_live = true;
+        Alert {
+            id,
+            event,
+            cause,
+            story,
+            sender,
+            sender_key,
+            bureau,
+            day,
+            seen_ms,
+            is_live,
+            stage,
+            before_us,
+            during_us,
+            words,
+        }
     }
 
     #[test]
@@ -132,5 +228,23 @@ mod tests {
     fn shifts_that_a_desk_missed_are_each_an_alert_since_they_may_be_hours_apart() {
         let mut alerts = Alerts::default();
         assert_eq!([1, 2, 1].map(|id| alerts.add(Alert { is_live: false, ..alert(id, 1, 0) })), [true, true, false]);
+    }
+
+    #[test]
+    fn one_reporters_unproved_round_trips_that_a_desk_missed_make_one_alert_for_each_day() {
+        let mut alerts = Alerts::default();
+        let missed =
+            |(id, day): (u8, &str)| Alert { is_live: false, cause: Cause::Lost, day: day.into(), ..alert(id, 1, 0) };
+        assert_eq!([(1, "a"), (2, "a"), (3, "b")].map(|it| alerts.add(missed(it))), [true, false, true]);
+    }
+
+    #[test]
+    fn many_at_once_are_one_event() {
+        let mut alerts = Alerts::default();
+        [(1, 0), (2, 5), (3, 9), (4, 10), (5, 12)]
+            .into_iter()
+            .for_each(|(id, at_s)| _ = alerts.add(alert(id, id, at_s)));
+        let events = Vec::from_iter(alerts.0.iter().rev().map(|kept| kept.alert.event.unwrap().0[0]));
+        assert_eq!(events, [1, 1, 1, 4, 4]);
     }
 }

@@ -6,9 +6,9 @@ use std::time::{Duration, SystemTime};
 
 use alibi_base::{Hash, PublicKey};
 use alibi_log::Shards;
-use alibi_log::activity::{Activity, ReadActivity};
+use alibi_log::activity::{Activity, ReadActivity, Sign, Suspense};
 use alibi_records::receipts::tree::TreeHead;
-use alibi_records::receipts::{Circuits, Day};
+use alibi_records::receipts::{Circuits, ClaimId, Day};
 use anyhow::{Context, anyhow};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize, Serializer};
@@ -17,7 +17,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::sync::watch::Sender;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::alerts::Alerts;
+use crate::alerts::{Alerts, Sighting};
 use crate::desk::{newsroom, read_json, write_json};
 use crate::stories::{Reporter, Stories};
 use crate::{Alert, Desk};
@@ -31,7 +31,6 @@ const NAME_TIME: Duration = Duration::from_secs(1);
 const FIND_EVERY: Duration = Duration::from_secs(60);
 /// The waits before each try at the editor's program.
 const TRIES_S: [u64; 3] = [0, 1, 4];
-const MOST_SHOWN: usize = 50;
 
 pub struct Watch {
     desk: Desk,
@@ -64,7 +63,7 @@ impl Current {
     }
 }
 
-/// Both are written together, so a desk that was stopped misses no shift.
+/// All are written together, so a desk that was stopped misses no alert.
 #[derive(Default, Serialize, Deserialize)]
 struct Kept {
     /// For each shard, its epoch and where to read on.
@@ -75,6 +74,8 @@ struct Kept {
     /// The day on which each was last read to its end. A shard that is restored or new is read from there.
     #[serde(default)]
     read_on: BTreeMap<u16, Day>,
+    #[serde(default)]
+    suspense: Suspense<Alert>,
     alerts: Alerts,
 }
 
@@ -89,11 +90,10 @@ enum Part {
 /// What the page is told.
 impl Serialize for State {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let open = || self.kept.alerts.0.iter().filter(|kept| !kept.is_cleared).map(|kept| &kept.alert);
+        let open = self.kept.alerts.0.iter().filter(|kept| !kept.is_cleared).map(|kept| &kept.alert);
         let told = serde_json::json!({
             "is_watching": !self.current.0.is_empty() && !self.troubles.keys().any(|part| matches!(part, Part::Shard(_))),
-            "alerts": Vec::from_iter(open().take(MOST_SHOWN)),
-            "more_alerts": open().skip(MOST_SHOWN).count(),
+            "alerts": Vec::from_iter(open),
             "stories": self.stories,
             "troubles": Vec::from_iter(self.troubles.values()),
         });
@@ -137,6 +137,7 @@ impl Watch {
             if let Some(shards) = self.note(Part::Finding, found.context("The log cannot be found")) {
                 return shards;
             }
+            self.raise_due(None, unix_ms(SystemTime::now()));
             sleep(ASK_EVERY).await;
         }
     }
@@ -162,12 +163,14 @@ impl Watch {
                 }
                 None => self.state.send_modify(|state| _ = state.current.0.remove(&shard)),
             }
+            self.raise_due(Some(shard), asked_ms);
             tokio::time::sleep_until(began + ASK_EVERY).await;
         }
     }
 
     async fn learn_names(&self, shards: &Shards, activity: &Activity) {
-        let keys = activity.shifts.iter().map(|(byline, _)| byline).chain(activity.latest.keys()).map(|(_, key)| *key);
+        let keys = activity.signs.iter().map(|(context, ..)| context.session.client);
+        let keys = keys.chain(activity.latest.keys().map(|(_, key)| *key));
         let unknown = BTreeSet::from_iter(keys.filter(|key| !self.state.borrow().names.contains_key(key)));
         if !unknown.is_empty()
             && let Ok(Ok(told)) = timeout(NAME_TIME, newsroom(shards, unknown.into_iter().collect())).await
@@ -177,17 +180,30 @@ impl Watch {
     }
 
     fn take(&self, shard: u16, epoch: &str, activity: &Activity, asked_ms: u64) {
-        // A shift that is merged into an alert would make its own if it were read again.
-        let (now_ms, mut has_news) = (unix_ms(SystemTime::now()), !activity.shifts.is_empty());
+        // A record that is merged into an alert would make its own if it were read again.
+        let (now_ms, mut has_news) = (unix_ms(SystemTime::now()), !activity.signs.is_empty());
+        has_news |= !activity.cleared.is_empty();
         self.state.send_modify(|State { kept, stories, names, current, .. }| {
             let name = |key: &PublicKey| names.get(key).cloned().unwrap_or_else(|| format!("reporter {key:.12}"));
             if activity.is_anew {
                 current.0.remove(&shard);
             }
             let is_live = current.hear(shard, activity.is_last, asked_ms, now_ms);
-            for ((_, key), found) in &activity.shifts {
-                kept.alerts.add(Alert::new(found, name(key), now_ms, is_live));
+            for (context, day, sign) in &activity.signs {
+                let sender = &name(&context.session.client);
+                let seen = Sighting { context, day: *day, sender, seen_ms: now_ms, is_live };
+                match sign {
+                    Sign::Shift(shift) => _ = kept.alerts.add(seen.shift(shift)),
+                    Sign::Unproved(receipts) => receipts.iter().for_each(|(claim, reason)| {
+                        let id = ClaimId { session: context.session.id(), seq: claim.seq };
+                        let alert = Some(seen.unproved(claim, *reason, &self.geometry));
+                        if let Some(alert) = alert.filter(|alert| kept.alerts.is_news(alert)) {
+                            kept.suspense.unproved(shard, id, now_ms, alert);
+                        }
+                    }),
+                }
             }
+            kept.suspense.clear(activity.cleared.iter().flatten().copied());
             if is_live {
                 activity.counts.iter().for_each(|(story, counts)| stories.count(story, *counts, now_ms));
                 for ((story, key), (context, times_us)) in &activity.latest {
@@ -204,6 +220,17 @@ impl Watch {
             self.delivered.notify_one();
         }
         if has_news {
+            self.save();
+        }
+    }
+
+    /// Raises an alert for each Unproved round trip that had no all-clear by the time of a reading, even one that failed.
+    fn raise_due(&self, shard: Option<u16>, asked_ms: u64) {
+        let is_changed = self.state.send_if_modified(|State { kept, .. }| {
+            let due = kept.suspense.take_due(shard, asked_ms);
+            due.into_iter().map(|alert| kept.alerts.add(alert)).count() > 0
+        });
+        if is_changed {
             self.save();
         }
     }
@@ -299,8 +326,8 @@ mod tests {
             basis: Basis::Stages { timing: Timing::Own, link: Link::Udp },
         };
         let shift = Shift { stage: 0, before_us: 1, during_us: 2, seqs: number..number + 1 };
-        let shifts = vec![((None, key), (context, Day(1), shift))];
-        Activity { shifts, next: number + 1, is_last: true, ..Activity::default() }
+        let signs = vec![(context, Day(1), Sign::Shift(shift))];
+        Activity { signs, next: number + 1, is_last: true, ..Activity::default() }
     }
 
     #[test]

@@ -1,9 +1,9 @@
-//! What becomes of a client's word that a stage has shifted. The simulator's tests show when a client gives it.
+//! What becomes of Unproved receipts, all-clears and shifts. The simulator's tests show when a client signs those.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use alibi_records::receipts::{Context, ItemTag, Run, Shift};
+use alibi_records::receipts::{AllClear, Context, ItemTag, Run, Shift};
 use serde_json::Value;
 
 use super::browser::{Browser, Running};
@@ -85,6 +85,54 @@ async fn a_shift_reaches_its_own_editors_page_and_program_as_text_even_if_her_de
     alerts_until(&room, "other", 50_000).await;
     shift(&room, "other", 60_000).await;
     assert_eq!(alerts_until(&room, "other", 60_000).await.len(), 2);
+}
+
+/// Saves a session of today's client, whose second and fourth round trips are late, and an all-clear for these.
+async fn late(room: &Newsroom, story: &str, cleared: &[u64]) {
+    let plain = room.reporter(story, never(&["RU"])).await;
+    let Context { session, policy, hops, .. } = Context::clone(plain.context());
+    let mut reporter =
+        Reporter::new(plain.identity, session.with_all_clears(), policy, hops, &room.endpoint.1).unwrap();
+    room.save(&reporter.open()).await;
+    room.save(&reporter.run(room.snapshot, [true, false, true, false])).await;
+    for &seq in cleared {
+        let run = Run::all_clear(&reporter.identity, reporter.context().hash(), AllClear { seqs: vec![seq] });
+        room.save(&Signed { run, ..reporter.open() }).await;
+    }
+    room.save(&reporter.close()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unproved_receipt_raises_an_alert_unless_it_is_cleared_or_its_client_signs_no_all_clears() {
+    let room = Newsroom::start().await;
+    let mut older = room.reporter("older", never(&["RU"])).await;
+    room.save(&older.open()).await;
+    room.save(&older.run(room.snapshot, [false; 3])).await;
+    late(&room, "cleared", &[1, 3]).await;
+    late(&room, "missed", &[1]).await;
+    // It is stopped while it waits for the all-clear.
+    let (running, kept) = (desk(&room, "editor"), room.rig.path().join("editor/data/desk/alerts.json"));
+    eventually("its place", async || fs::read_to_string(&kept).ok()?.find("missed")).await.unwrap();
+    drop(running);
+    let mut running = desk(&room, "editor");
+    let mut page = Browser::open(&running.url());
+    page.shows("#alert-list", "a round trip was late, and its circuit did not recover: the stage from");
+    page.click("#clear");
+    page.until("document.getElementById('alerts').hidden");
+
+    late(&room, "cleared", &[3, 1]).await;
+    tokio::join!(late(&room, "one", &[]), late(&room, "two", &[]), late(&room, "three", &[]));
+    page.shows("#alert-list summary", "3 alerts of 3 reporters");
+    let stories = async || {
+        let text = fs::read_to_string(room.rig.path().join("editor.alerts")).ok()?;
+        let alerts: Vec<Value> = text.lines().map(serde_json::from_str).collect::<Result<_, _>>().ok()?;
+        assert!(alerts.iter().all(|alert| alert["cause"] == "late"), "{alerts:?}");
+        let stories = Vec::from_iter(alerts.iter().map(|alert| alert["story"].as_str().unwrap().to_owned()));
+        Some(stories.into_iter().collect::<std::collections::BTreeSet<_>>()).filter(|stories| stories.len() >= 4)
+    };
+    assert_eq!(Vec::from_iter(eventually("four alerts", stories).await.unwrap()), ["missed", "one", "three", "two"]);
+    room.alibi("audit --home editor --story cleared --bundle all.bundle --tolerate narrow=4", 0);
+    room.alibi("verify all.bundle --network editor/network.toml", 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,18 +2,22 @@
 //!
 //! It is the log's bare word, for watching. An audit is what checks it.
 
+mod suspense;
+
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alibi_base::PublicKey;
+use alibi_proof::{Reason, Verdict};
 use alibi_records::receipts::tree::TreeHead;
-use alibi_records::receipts::{Body, Context, Day, Shift, Times};
+use alibi_records::receipts::{Body, Claim, ClaimId, Context, Day, Shift, Times};
 use alibi_records::roster::Role;
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
+pub use self::suspense::Suspense;
 use crate::Filter;
 use crate::calls::{Read, Reply, Stored};
 use crate::reading::{Reading, narrow};
@@ -21,9 +25,9 @@ use crate::store::{TILE_LEAVES, View};
 
 /// One call searches for about this long.
 const READING_TIME: Duration = Duration::from_millis(500);
-/// The most stories, shifts and circuits in one reply.
+/// The most stories, records for alerts, and circuits in one reply.
 const MOST_STORIES: usize = 10_000;
-const MOST_SHIFTS: usize = 1_000;
+const MOST_RECORDS: usize = 4_000;
 const MOST_CIRCUITS: usize = 200;
 
 /// Asks what came next in all the stories that this key may read.
@@ -51,8 +55,10 @@ pub struct Activity {
     pub counts: BTreeMap<Option<String>, [u64; 2]>,
     /// Each byline's latest round trip that has times.
     pub latest: BTreeMap<Byline, (Context, Vec<u32>)>,
-    /// Every shift, in the log's order.
-    pub shifts: Vec<(Byline, (Context, Day, Shift))>,
+    /// Every record that may raise an alert, in the log's order.
+    pub signs: Vec<(Context, Day, Sign)>,
+    /// The round trips of every all-clear.
+    pub cleared: Vec<Vec<ClaimId>>,
     /// Whether a sender has said that an item is stored.
     pub has_delivery: bool,
     /// Whether it begins at a day's start, and so may tell of old things.
@@ -65,6 +71,25 @@ pub struct Activity {
     pub today: Option<Day>,
 }
 
+/// What a record shows of a diversion.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Sign {
+    Shift(Shift),
+    /// Those of a session whose client signs all-clears.
+    Unproved(Vec<(Claim, Reason)>),
+}
+
+impl Sign {
+    pub fn of(context: &Context, body: &Body, verdicts: &[Verdict]) -> Option<Self> {
+        if let Body::Shift(shift) = body {
+            return Some(Self::Shift(shift.clone()));
+        }
+        let receipts = body.claims().iter().zip(verdicts).filter(|_| context.session.signs_all_clears());
+        let unproved = Vec::from_iter(receipts.filter_map(|(claim, verdict)| Some((*claim, verdict.reason()?))));
+        (!unproved.is_empty()).then_some(Self::Unproved(unproved))
+    }
+}
+
 impl Activity {
     fn take(&mut self, context: &Context, day: Day, stored: &Stored) {
         let byline = (context.session.story.clone(), context.session.client);
@@ -74,13 +99,17 @@ impl Activity {
             stored.verdicts.iter().for_each(|verdict| counts[usize::from(!verdict.is_proved())] += 1);
         }
         let latest = stored.body.claims().iter().rev().find_map(|claim| claim.measured.ok());
-        match (&stored.body, latest) {
-            (Body::Shift(shift), _) => self.shifts.push((byline, (context.clone(), day, shift.clone()))),
-            (_, Some(Times::Stages(timings))) if has_room(&self.latest, &byline, MOST_CIRCUITS) => {
-                self.latest.insert(byline, (context.clone(), timings.stages.to_vec()));
-            }
-            _ => {}
+        if let Some(Times::Stages(timings)) = latest.filter(|_| has_room(&self.latest, &byline, MOST_CIRCUITS)) {
+            self.latest.insert(byline, (context.clone(), timings.stages.to_vec()));
         }
+        self.signs.extend(Sign::of(context, &stored.body, &stored.verdicts).map(|sign| (context.clone(), day, sign)));
+        if let Body::AllClear(all_clear) = &stored.body {
+            self.cleared.push(all_clear.ids(context.session.id()).collect());
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.signs.len() + self.cleared.len() >= MOST_RECORDS
     }
 }
 
@@ -102,16 +131,19 @@ pub(crate) async fn read(log: Arc<Reading>, reader: PublicKey, role: Role, asked
         // A search starts at a tile's first leaf.
         let (_share, began, mut leaf, mut found) =
             (share, Instant::now(), from - from % TILE_LEAVES, Activity::default());
-        // The reply ends before the first shift that it has no room for.
-        let (shifts, end) = (Cell::new(0), Cell::new(size));
-        let is_wanted = |at: u64, body: &Body| {
-            if at >= from && matches!(body, Body::Shift(_)) && shifts.replace(shifts.get() + 1) == MOST_SHIFTS {
-                end.set(at);
-            }
-            (from..end.get()).contains(&at)
+        // The reply ends with the record that fills it.
+        let (at, end) = (Cell::new(0), Cell::new(size));
+        let is_wanted = |leaf: u64, _: &Body| {
+            at.set(leaf);
+            (from..end.get()).contains(&leaf)
         };
         while leaf.max(from) < end.get() && began.elapsed() < READING_TIME {
-            leaf = view.find(is_wanted, &filter, leaf..size, |context, day, it| found.take(context, day, it))?;
+            leaf = view.find(is_wanted, &filter, leaf..size, |context, day, stored| {
+                found.take(context, day, stored);
+                if found.is_full() {
+                    end.set(at.get() + 1);
+                }
+            })?;
         }
         let next = leaf.max(from).min(end.get());
         Ok(Activity { is_anew, next, tree: Some(tree), is_last: next == size, today: today.ok(), ..found })

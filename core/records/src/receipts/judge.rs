@@ -1,14 +1,16 @@
 //! The one way from a claim to its verdict, for log and auditor alike.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use crate::snapshot::{Entry, Kind};
 use alibi_base::planted::{Fault, planted};
 use alibi_base::{Hash, InUse, PublicKey};
-use alibi_proof::{Borders, Disc, Policy, Reason, Verdict};
+use alibi_proof::{Borders, Disc, Policy, Reason, Speed, Verdict};
 use quick_cache::sync::Cache;
 
-use crate::receipts::{Anchor, Claim, ClientKey, Context, Flaw, Hop, Limits, NotSaved, Run, SessionId, Unconfirmed};
+use crate::receipts::{
+    Anchor, Claim, ClientKey, Context, Flaw, Hop, Limits, NotSaved, Run, SessionId, Times, Unconfirmed,
+};
 
 /// About 80 MB of contexts, and several times the circuits that one shard has open at full load.
 const CACHED: usize = 100_000;
@@ -23,6 +25,8 @@ pub struct Circuit {
     terms: Result<Arc<Limits>, Reason>,
     /// Its terms under the newest border set, if it names an older one.
     newest_terms: Option<Result<Arc<Limits>, Reason>>,
+    /// Its terms at any speed, once they have been asked for.
+    fastest_terms: OnceLock<Option<Box<Limits>>>,
 }
 
 /// Remembers recent circuits. Those that differ only in their session or their volunteers share their geometry.
@@ -61,7 +65,8 @@ impl Circuits {
         let (terms, newest) = (self.terms(context, borders, &context.policy), Borders::current());
         let newest_terms = (context.borders != newest.hash()).then(|| self.terms(context, newest, &context.policy));
         let (session, key) = (context.session.id(), ClientKey::new(context.session.client));
-        let circuit = Arc::new(Circuit { context: context.clone(), hash, session, key, terms, newest_terms });
+        let (context, fastest_terms) = (context.clone(), OnceLock::new());
+        let circuit = Arc::new(Circuit { context, hash, session, key, terms, newest_terms, fastest_terms });
         self.by_hash.insert(hash, circuit.clone());
         Ok(circuit)
     }
@@ -77,6 +82,23 @@ impl Circuits {
             self.terms.insert(geometry, terms.clone());
             terms
         })
+    }
+}
+
+impl Context {
+    /// The times in which its own policy holds at any speed, under the newest border set.
+    pub fn fastest_terms(&self) -> Option<Limits> {
+        self.terms(Borders::current(), &self.policy.at_any_speed()).ok()
+    }
+}
+
+impl Limits {
+    /// The speed that a Proved round trip rules out, given its circuit's terms [at any speed](Policy::at_any_speed).
+    pub fn speed(fastest_terms: Option<&Self>, times: Option<Times>) -> Speed {
+        match fastest_terms.zip(times) {
+            Some((terms, times)) if terms.judge(&times, 0).is_proved() => Speed::AtAnySpeed,
+            _ => Speed::InFibre,
+        }
     }
 }
 
@@ -106,6 +128,12 @@ impl Circuit {
     /// The same under the newest border set.
     pub fn newest_terms(&self) -> Option<&Arc<Limits>> {
         self.newest_terms.as_ref().unwrap_or(&self.terms).as_ref().ok()
+    }
+
+    /// The speed that a Proved claim rules out, under the circuit's own policy.
+    pub fn speed(&self, claim: &Claim) -> Speed {
+        let terms = self.fastest_terms.get_or_init(|| self.context.fastest_terms().map(Box::new));
+        Limits::speed(terms.as_deref(), claim.measured.ok())
     }
 
     /// Whether it names a superseded border set, which may lack land, and the newest would not prove this claim.

@@ -4,6 +4,7 @@
 //! [`Circuit::judge`], and keeps the [`Record`] as one leaf of its tree. A [`Receipt`] is one claim, exported whole.
 //! This crate has no I/O. Storing, replicating and fetching records are left to `alibi-log`.
 
+mod all_clear;
 mod answer;
 mod attempts;
 mod checkpoint;
@@ -26,6 +27,7 @@ mod story;
 pub mod tree;
 mod verify;
 
+pub use all_clear::AllClear;
 pub use answer::{NotSaved, Saved};
 pub use attempts::{Attempt, Attempts, Content, ItemMark, MOST_ATTEMPTS};
 pub use checkpoint::Checkpoint;

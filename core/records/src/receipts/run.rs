@@ -1,4 +1,4 @@
-//! What a client signs: the opening of a session, a run of claims, a lasting shift, or the count that closes it.
+//! What a client signs: the opening of a session, a run of claims, a lasting shift, an all-clear, or the count that closes it.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use alibi_proof::Reason;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::receipts::{SessionId, Shift, Times, with_encoding};
+use crate::receipts::{AllClear, SessionId, Shift, Times, with_encoding};
 use crate::snapshot::SnapshotId;
 
 /// The most claims under one signature.
@@ -48,6 +48,7 @@ pub enum Body {
         number: u32,
     },
     Shift(Shift),
+    AllClear(AllClear),
 }
 
 /// What the client measured of one round trip. The verdict is the log's to give.
@@ -106,6 +107,11 @@ impl Run {
         Self::with_body(client, context, Body::Shift(shift))
     }
 
+    /// Signs an all-clear, under its circuit's context.
+    pub fn all_clear(client: &Identity, context: Hash, all_clear: AllClear) -> Self {
+        Self::with_body(client, context, Body::AllClear(all_clear))
+    }
+
     /// Signs a session's closing count, under any of its contexts.
     pub fn close(client: &Identity, context: Hash, count: u64) -> Self {
         Self::with_body(client, context, Body::Close { count })
@@ -137,6 +143,7 @@ impl Run {
             Body::Claims(claims) => {
                 (1..=MAX_CLAIMS).contains(&claims.len()) && claims.is_sorted_by(|a, b| a.seq < b.seq)
             }
+            Body::AllClear(all_clear) => all_clear.is_well_formed(),
             Body::Close { .. } | Body::Open { .. } | Body::Shift(_) => true,
         }
     }
@@ -159,14 +166,14 @@ impl Body {
     pub fn claims(&self) -> &[Claim] {
         match self {
             Self::Claims(claims) => claims,
-            Self::Close { .. } | Self::Open { .. } | Self::Shift(_) => &[],
+            Self::Close { .. } | Self::Open { .. } | Self::Shift(_) | Self::AllClear(_) => &[],
         }
     }
 
     pub fn claims_mut(&mut self) -> &mut [Claim] {
         match self {
             Self::Claims(claims) => claims,
-            Self::Close { .. } | Self::Open { .. } | Self::Shift(_) => &mut [],
+            Self::Close { .. } | Self::Open { .. } | Self::Shift(_) | Self::AllClear(_) => &mut [],
         }
     }
 }
