@@ -50,7 +50,7 @@ fn offline_verification_needs_nothing_of_the_network() {
 fn the_clients_engine_needs_nothing_of_an_operating_system() {
     let needed = needs("apps/engine");
     assert!(needed.contains("alibi-prover"));
-    for bound in ["alibi-net", "alibi-rpc", "quinn", "tokio"] {
+    for bound in ["alibi-net", "alibi-rpc", "alibi-stream", "quinn", "rustix"] {
         assert!(!needed.contains(bound), "{bound}");
     }
 }

@@ -7,8 +7,8 @@ use alibi_onion::CHUNK_BYTES;
 use alibi_proof::{Timing, Timings, Verdict};
 use alibi_protocol::advice::Forecast;
 use alibi_protocol::service::{Reply, Request};
+use alibi_protocol::streams::{ENVELOPE_BYTES, PIECE_BYTES};
 use alibi_records::receipts::{Attempts, ClaimId};
-use alibi_stream::{ENVELOPE_BYTES, PIECE_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::Refusal;

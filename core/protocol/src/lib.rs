@@ -11,6 +11,7 @@ pub mod mail;
 mod moment;
 pub mod service;
 pub mod signpost;
+pub mod streams;
 pub mod upload;
 mod vouched;
 

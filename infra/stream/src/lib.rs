@@ -17,16 +17,11 @@ mod owner;
 mod queue;
 mod reassembly;
 
-use std::time::Duration;
-
+pub use alibi_protocol::streams::{ENVELOPE_BYTES, EXPIRY, PIECE_BYTES};
 pub use far::{Bell, Streams};
 pub use near::{Amend, Carrier, Program, Proof, Stream, StreamError};
 pub use owner::{FarEnd, Guests, Stranger};
 
-/// The most that a request or a reply adds to its bytes.
-pub const ENVELOPE_BYTES: usize = 48;
-/// The most that one exchange ever carries each way.
-pub const PIECE_BYTES: usize = 32_000;
 /// The bytes that the far half holds for each direction of a stream, at first and at most. It grows with what is in flight.
 const WINDOW_BYTES: u64 = 64 * PIECE_BYTES as u64;
 const WIDEST_WINDOW_BYTES: u64 = 16 * WINDOW_BYTES;
@@ -34,8 +29,6 @@ const WIDEST_WINDOW_BYTES: u64 = 16 * WINDOW_BYTES;
 const LEAST_WINDOW_BYTES: u64 = 2 * PIECE_BYTES as u64;
 /// An exchange's number is less than this far above its floor.
 const MAX_EXCHANGES: u64 = 8192;
-/// The far half forgets a stream of which it has heard nothing for this long.
-pub const EXPIRY: Duration = Duration::from_secs(600);
 
 /// Makes the peer see a reset when the connection is dropped, so that it cannot take a cut stream for a whole one.
 fn reset_on_drop(connection: &tokio::net::TcpStream) {

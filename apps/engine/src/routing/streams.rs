@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use alibi_base::{Peer, PublicKey, Stamp};
 use alibi_protocol::service::{Reply, Request, Step, UPLOAD_PORT};
-use alibi_stream::EXPIRY;
+use alibi_protocol::streams::EXPIRY;
 use foldhash::HashMap;
 
 /// If she is not back from a visit by then, the instance that she left has failed too.
