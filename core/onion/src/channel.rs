@@ -45,9 +45,19 @@ impl Channel {
     /// Seals a span whose plaintext is in place. `None` means that the channel has used up its numbers.
     #[must_use]
     pub fn seal(&mut self, clear: &[u8], span: &mut [u8]) -> Option<()> {
+        self.sent = self.sent.checked_add(1).filter(|sent| *sent < u32::MAX)?;
+        self.seal_as(self.sent, clear, span)
+    }
+
+    /// Seals under a number that [`Self::seal`] never uses. Every channel with this key must give it the same bytes.
+    #[must_use]
+    pub fn seal_fixed(&self, clear: &[u8], span: &mut [u8]) -> Option<()> {
+        self.seal_as(u32::MAX, clear, span)
+    }
+
+    fn seal_as(&self, sent: u32, clear: &[u8], span: &mut [u8]) -> Option<()> {
         let (number, text, tag) = parts(span);
-        self.sent = self.sent.checked_add(1)?;
-        *number = self.sent.to_be_bytes();
+        *number = sent.to_be_bytes();
         let made = self.key.seal_in_place_separate_tag(nonce(self.sends, *number), Aad::from(clear), text).ok()?;
         tag.copy_from_slice(made.as_ref());
         Some(())
@@ -145,7 +155,7 @@ mod tests {
     fn a_span_cannot_be_reflected_and_numbers_never_wrap() {
         let mut near = Channel::new(&[7; 32], Direction::Forward);
         let mut span = [0; 40];
-        near.sent = u32::MAX - 1;
+        near.sent = u32::MAX - 2;
         near.seal(&[], &mut span).unwrap();
         assert!(near.open(&[], &mut span.clone()).is_none());
         assert!(Channel::new(&[7; 32], Direction::Backward).open(&[], &mut span).is_some());

@@ -1,7 +1,7 @@
 //! The encryption between two neighbours on a circuit, which covers all of a cell but its header.
 //!
 //! The client gives both neighbours a secret. The one nearer the endpoint adds a fresh salt, so that a replayed
-//! create never brings back an old key.
+//! create never brings back an old key there. The other seals nothing new until it has heard the client, whom no replay brings back.
 
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -65,6 +65,18 @@ impl Link {
     /// Sends a cell that holds only a signal.
     pub fn signal(&mut self, signal: Signal, out: &mut impl FnMut(Outgoing<'_>)) {
         self.send(&mut [0; CELL_BYTES], signal, 0, out);
+    }
+
+    /// Ends an onward link on which this side has sent nothing. A replayed create and its replayed answer bring back an old
+    /// key, whose numbers are used up, so this cell has a number of its own and is always the same.
+    pub fn abandon(&self, out: &mut impl FnMut(Outgoing<'_>)) {
+        let mut cell = [0; CELL_BYTES];
+        write_header(&mut cell, Kind::Forward, self.id);
+        put(&mut cell[SIGNAL], &Signal::Destroy);
+        let (clear, span) = cell.split_at_mut(HEADER_BYTES);
+        if self.channel.seal_fixed(clear, span).is_some() {
+            out(Outgoing::untagged(*self.peer, &cell, Purpose::Setup));
+        }
     }
 
     pub fn open(&mut self, cell: &mut Cell) -> Option<Signal> {

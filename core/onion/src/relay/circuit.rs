@@ -197,8 +197,10 @@ impl Circuit {
     }
 
     fn destroy(&mut self, host: &mut impl Host) -> Fate {
-        if let Some(link) = &mut self.onward.link {
-            link.signal(Signal::Destroy, &mut |packet| host.send(packet));
+        match &mut self.onward.link {
+            Some(link) if self.building.is_some() => link.abandon(&mut |packet| host.send(packet)),
+            Some(link) => link.signal(Signal::Destroy, &mut |packet| host.send(packet)),
+            None => {}
         }
         Fate::Ends
     }

@@ -1,7 +1,9 @@
 //! Relays that hold their own keys and cheat with them.
 
-use alibi_onion::Direction;
+use std::collections::BTreeSet;
+
 use alibi_onion::client::Flaw;
+use alibi_onion::{Direction, LinkId, Purpose};
 use alibi_proof::Timing::{Echo, Own};
 
 use crate::network::*;
@@ -84,6 +86,24 @@ fn a_packet_that_a_stranger_replays_or_alters_dies_at_once() {
     });
     assert_eq!(net.trip(400, 400), clean.outcome(0));
     assert_eq!(net.log.len(), clean.log.len());
+}
+
+#[test]
+fn a_replayed_create_and_its_old_answer_make_no_relay_use_a_number_twice() {
+    let mut net = Network::new(5, Own);
+    net.run(ms(1_000));
+    net.trip(400, 400).unwrap();
+    let set_up = Vec::from_iter(net.log.iter().filter(|it| it.to == 1 && it.purpose == Purpose::Setup).cloned());
+    let (id, now) = (LinkId::of(&set_up[0].bytes).unwrap(), net.now(1));
+    net.relays[0].clear();
+    set_up.into_iter().for_each(|packet| net.deliver(packet));
+    net.at_relay(1, |relay, owner| relay.hang_up(now, address(CLIENT), id, owner));
+
+    let onward = net.log.iter().filter(|packet| (packet.from, packet.to) == (1, 2));
+    let cell_kind = onward.clone().find(|packet| packet.purpose == Purpose::Forward).unwrap().bytes[0];
+    let cells = Vec::from_iter(onward.filter(|packet| packet.bytes[0] == cell_kind));
+    assert_eq!(cells.last().unwrap().purpose, Purpose::Setup, "the replayed circuit was ended");
+    assert_eq!(BTreeSet::from_iter(cells.iter().map(|cell| &cell.bytes[..13])).len(), cells.len());
 }
 
 #[test]
