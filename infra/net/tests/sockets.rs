@@ -45,6 +45,20 @@ fn a_callers_socket_hands_over_each_packet_alone_even_on_a_new_port() {
     }
 }
 
+#[test]
+fn answers_to_port_0_do_not_end_a_sockets_trains() {
+    let (sender, receiver) = (loopback(), loopback());
+    let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
+    for (to, count) in
+        [("127.0.0.1:0".parse().unwrap(), 1), ("127.0.0.1:0".parse().unwrap(), 3), (receiver.local_addr(), 3)]
+    {
+        (0..count).for_each(|_| outbox.push(to, None, 0, &[7; 1200]));
+        sender.send(&mut outbox);
+    }
+    assert!(receiver.doze(&mut inbox, PATIENCE.unwrap()).unwrap());
+    assert_eq!(inbox.datagrams().count(), 3);
+}
+
 /// No machine has this address, so the bind falls back as it does behind 1:1 NAT.
 #[test]
 fn so_does_one_that_could_not_bind_its_address_alone_or_in_a_group() {

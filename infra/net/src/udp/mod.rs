@@ -24,7 +24,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
 
 pub use arrival::{Arrivals, Reading};
@@ -53,7 +53,8 @@ pub struct Socket {
     seam: Option<Attachment>,
     waker: OnceLock<Waker>,
     blocks_ms: AtomicU32,
-    sends_trains: bool,
+    /// The most packets that go to the kernel as one.
+    longest_train: AtomicUsize,
 }
 
 impl Socket {
@@ -99,19 +100,19 @@ impl Socket {
         let seam = seam.map(|seam| seam.attach(address));
         Ok(Self {
             socket,
+            longest_train: if may_be_behind_nat(address) { 1 } else { state.max_gso_segments() }.into(),
             state,
             address,
             seam,
             waker: OnceLock::new(),
             blocks_ms: AtomicU32::new(0),
-            sends_trains: !may_be_behind_nat(address),
         })
     }
 
     /// Has it hand the kernel one packet at a time, for a machine that may have a VPN. Linux spoils the checksums of a
     /// whole train that passes NAT on its way into a TUN device, and tells the sender nothing.
     pub fn without_trains(self) -> Self {
-        Self { sends_trains: false, ..self }
+        Self { longest_train: 1.into(), ..self }
     }
 
     /// Has the kernel pick among this socket's group of `count` by a packet's four bytes from `at` on.
@@ -130,7 +131,7 @@ impl Socket {
     pub fn rebind(&mut self) -> io::Result<()> {
         *self = Self {
             waker: self.waker.clone(),
-            sends_trains: self.sends_trains,
+            longest_train: self.longest_train.load(Ordering::Relaxed).into(),
             ..Self::bind(SocketAddr::new(self.address.ip(), 0))?
         };
         Ok(())

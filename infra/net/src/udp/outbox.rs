@@ -2,8 +2,10 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use quinn_udp::Transmit;
+use rustix::io::Errno;
 use rustix::net::{SendFlags, sendto};
 
 use super::{Datagram, Socket};
@@ -68,7 +70,7 @@ impl Outbox {
     fn send_trains(&mut self, socket: &Socket) {
         self.packets.sort_by_key(|packet| (packet.peer, packet.local));
         let alike = |a: &Packet, b: &Packet| (a.peer, a.local, a.at.len()) == (b.peer, b.local, b.at.len());
-        let most = if socket.sends_trains { socket.state.max_gso_segments() } else { 1 };
+        let most = socket.longest_train.load(Ordering::Relaxed);
         for run in self.packets.chunk_by(alike) {
             let (Packet { peer, local, .. }, length) = (&run[0], run[0].at.len().max(1));
             for packets in run.chunks((TRAIN_BYTES / length).clamp(1, most)) {
@@ -97,5 +99,11 @@ impl Outbox {
 
 fn transmit(socket: &Socket, to: SocketAddr, src_ip: Option<IpAddr>, segment_size: Option<usize>, contents: &[u8]) {
     let transmit = Transmit { destination: to, ecn: None, contents, segment_size, src_ip };
-    let _lost = socket.state.try_send((&socket.socket).into(), &transmit);
+    let send = |transmit: &Transmit| socket.state.try_send((&socket.socket).into(), transmit);
+    let (Err(why), Some(length)) = (send(&transmit), segment_size) else { return };
+    // A device that takes no trains and an address that takes no packets give the same errors, so the packets go singly.
+    let alone = |contents| send(&Transmit { contents, segment_size: None, ..transmit }).is_ok();
+    if matches!(Errno::from_io_error(&why), Some(Errno::IO | Errno::INVAL)) && contents.chunks(length).all(alone) {
+        socket.longest_train.store(1, Ordering::Relaxed);
+    }
 }
