@@ -9,7 +9,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 
 use crate::Network;
-use crate::receipts::{Checkpoint, Context, Record, Session};
+use crate::receipts::{Checkpoint, ClientKey, Context, Record, Session, check_signatures};
 use crate::word::Word;
 
 /// A record, and its place in a tree.
@@ -55,7 +55,7 @@ impl Footing {
         let holds = (client, *item, story) == (&word.sender, Some(word.item), &word.story)
             && left_out == Policy::default()
             && record.run.context == context.hash()
-            && record.run.is_signed_by(client)
+            && check_signatures([ClientKey::new(*client).signature(&record.run)]) == [true]
             && tree.includes(&[(index, record.leaf())], &path);
         holds.then_some(&self.checkpoint)
     }

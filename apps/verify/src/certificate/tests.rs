@@ -65,6 +65,10 @@ fn certificate(files: u64, change: impl FnOnce(&mut Word)) -> Certificate {
 
 /// The closing count of a session of six landmarks, as the first leaf of a trillion. `signer` stands for the sender.
 fn footing(word: &Word, signer: u8, cosigners: usize) -> Footing {
+    footing_of(word, |context| Run::close(&key(signer), context, 6), cosigners)
+}
+
+fn footing_of(word: &Word, close: impl FnOnce(Hash) -> Run, cosigners: usize) -> Footing {
     let anchor = Anchor { key: ANCHOR, circuit_key: CircuitKey([8; 32]), disc: word.circuits[0].way.anchors[0].1 };
     let context = Context {
         session: Session {
@@ -82,14 +86,22 @@ fn footing(word: &Word, signer: u8, cosigners: usize) -> Footing {
         hops: vec![Hop::SteadyLandmark(anchor); 6],
         basis: Basis::Stages { timing: Timing::Own, link: Link::Udp },
     };
-    let record =
-        Record { day: Day(11), run: Run::close(&key(signer), context.hash(), 6), verdicts: Default::default() };
+    let record = Record { day: Day(11), run: close(context.hash()), verdicts: Default::default() };
     let path = vec![Hash::ZERO; 40];
     let root = path.iter().fold(record.leaf(), |left, right| alibi_records::merkle::node_hash(&left, right));
     let checkpoint = Checkpoint::sign(&network(), 0, &TreeHead { size: 1 << path.len(), root }, &key(1));
     let line = format!("\u{2014} {} {}", "n".repeat(64), "A".repeat(104));
     let checkpoint = (0..cosigners).fold(checkpoint, |so_far, _| so_far.with_line(&line));
     Footing::new(checkpoint, &Located::new(context, record, 0, path))
+}
+
+#[test]
+fn a_footing_takes_every_signature_that_the_log_takes() {
+    // The neutral point, as the key and as the commitment, holds under the log's rules and under no stricter ones.
+    let word = Word { sender: PublicKey(std::array::from_fn(|at| u8::from(at == 0))), ..word() };
+    let signature = alibi_base::Signature(std::array::from_fn(|at| u8::from(at == 0)));
+    let footing = footing_of(&word, |context| Run { signature, ..Run::close(&key(2), context, 6) }, 0);
+    assert!(footing.check(&word, &network()).is_some());
 }
 
 #[test]
