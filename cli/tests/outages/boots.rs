@@ -13,7 +13,7 @@ const ANCHORS: [&str; 3] = ["relay-7300", "endpoint-7400", "endpoint-7401"];
 impl Network {
     /// Waits until all is well, and so many anchors have proved discs.
     #[track_caller]
-    fn await_proved(&self, count: usize) {
+    pub fn await_proved(&self, count: usize) {
         eventually("the proved discs", || {
             let status = status(self);
             let anchors = status["listing"]["anchors"].as_array().into_iter().flatten();

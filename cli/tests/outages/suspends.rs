@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::net::{TcpListener, UdpSocket};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use alibi_base::Home;
@@ -45,6 +45,36 @@ fn a_landmark_comes_back_from_a_suspend_with_a_new_circuit_key() {
     let (network, switch) = start();
     suspend(&network, &switch, "relay-7300", LANDMARK);
     network.await_status("All is well");
+}
+
+#[test]
+fn a_sleep_that_none_of_an_anchors_clocks_counted_ends_its_survey_for_good() {
+    let (mut network, _) = start();
+    let (library, source) =
+        (network.path("lose_time.so"), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/outages/lose_time.c"));
+    assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success());
+    let home = network.home_of("relay-7300");
+    eventually("its first readings", || {
+        let kept = std::fs::metadata(home.join("data/clock-1"));
+        kept.ok().filter(|file| file.len() > 120).ok_or(())
+    });
+    network.kill("relay-7300");
+    let (home, others) =
+        (home.display().to_string(), std::mem::replace(&mut network.environment, Box::new(|_| Vec::new())));
+    network.environment = Box::new(move |arguments| {
+        let own = arguments.contains(&&*home).then(|| ("LD_PRELOAD", library.display().to_string()));
+        others(arguments).into_iter().chain(own).collect()
+    });
+    network.start_node("relay-7300");
+    network.await_log("relay-7300", "clocks stood still");
+    network.await_proved(1);
+    network.kill("relay-7300");
+    std::fs::remove_file(network.path("relay-7300.log")).unwrap();
+    network.start_node("relay-7300");
+    network.await_log("relay-7300", "place is confirmed");
+    network.await_proved(1);
+    network.run(&["admin", "resurvey", "tower"]).ok();
+    network.await_proved(0);
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! Whether a landmark or endpoint is known, right now, to be inside its disc.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use alibi_base::Stamp;
 
+use crate::lost_time::Timekeeping;
 use crate::registration::Standing;
 
 /// Set by an anchor's survey, and obeyed by the threads that register it and carry its cells. Clones share it.
@@ -21,6 +22,7 @@ struct State {
     doubt: Mutex<Option<Standing>>,
     listed: AtomicBool,
     steady: AtomicBool,
+    timekeeping: Mutex<Timekeeping>,
 }
 
 impl Confirmation {
@@ -38,6 +40,10 @@ impl Confirmation {
 
     pub(crate) fn doubt(&self) -> Option<Standing> {
         *self.0.doubt.lock().expect("nothing panics with this lock")
+    }
+
+    pub fn timekeeping(&self) -> MutexGuard<'_, Timekeeping> {
+        self.0.timekeeping.lock().expect("nothing panics with this lock")
     }
 
     pub fn set_steady(&self, steady: bool) {

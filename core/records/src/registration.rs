@@ -15,6 +15,7 @@ use rand::rngs::StdRng;
 use rand::{CryptoRng, Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
+use crate::lost_time::{Reading, Uptime};
 use crate::snapshot::CircuitKey;
 use crate::{Confirmation, Network};
 
@@ -172,16 +173,15 @@ pub enum Answer {
 }
 
 impl Answer {
-    /// A replica's date follows its answer.
-    pub fn encode_dated(&self, wall: Duration) -> Vec<u8> {
-        codec::encode(&(self, wall.as_secs()))
+    /// A replica's date and uptime follow its answer. A reader skips whatever follows those.
+    pub fn encode_dated(&self, wall: Duration, uptime: Uptime) -> Vec<u8> {
+        codec::encode(&(self, wall.as_secs(), uptime))
     }
 
-    /// `None` unless this is a ticket for that nonce. Release 0.7 gave no date with one.
-    pub fn date_of_ticket(bytes: &[u8], asked: u64) -> Option<Option<Duration>> {
-        let (Self::Ticket { nonce, .. }, rest) = codec::decode_prefix(bytes).ok()? else { return None };
-        let date_s = codec::decode(rest).ok();
-        (nonce == asked && date_s < Some(NO_DATE_S)).then(|| date_s.map(Duration::from_secs))
+    /// `None` unless this is a ticket for that nonce.
+    pub fn date_of_ticket(bytes: &[u8], asked: u64) -> Option<Duration> {
+        let ((Self::Ticket { nonce, .. }, date_s), _) = codec::decode_prefix(bytes).ok()? else { return None };
+        (nonce == asked && date_s < NO_DATE_S).then(|| Duration::from_secs(date_s))
     }
 
     pub fn reminder(ticket: Ticket) -> Vec<u8> {
@@ -264,6 +264,8 @@ pub struct Registrar {
     /// Those that were sent the registration, and have given no standing.
     tried: Vec<SocketAddr>,
     nonce: u64,
+    /// That nonce and the one before, each with the time at which it first left.
+    asked: [Option<(u64, Stamp)>; 2],
     due: Stamp,
     /// Until then it ignores reminders.
     reminded: Stamp,
@@ -295,6 +297,7 @@ impl Registrar {
             registries: network.registries(),
             tried: Vec::new(),
             nonce,
+            asked: [None; 2],
             due,
             reminded: due,
             retry: FIRST_RETRY,
@@ -369,6 +372,9 @@ impl Registrar {
             self.tried.clear();
         }
         (self.settled, self.asking) = (None, true);
+        if self.asked[0].is_none_or(|(nonce, _)| nonce != self.nonce) {
+            self.asked = [Some((self.nonce, now)), self.asked[0]];
+        }
         self.due = now + self.jittered(self.retry);
         self.retry = (self.retry * 3 / 2).min(LONGEST_RETRY);
         let ask = Request { nonce: self.nonce, registration: None }.encode();
@@ -387,7 +393,9 @@ impl Registrar {
 
     /// Takes a registry's datagram, and returns any to send back to it.
     pub fn handle(&mut self, from: SocketAddr, bytes: &[u8], now: Stamp) -> Option<Vec<u8>> {
-        match codec::decode_prefix(bytes).ok()?.0 {
+        let (answer, clocks) = codec::decode_prefix(bytes).ok()?;
+        match answer {
+            Answer::Ticket { nonce, .. } if self.has_lost_time(from, nonce, clocks, now) => None,
             Answer::Ticket { nonce, ticket } if nonce == self.nonce && self.asking && !self.tried.contains(&from) => {
                 self.asking = false;
                 self.tried.push(from);
@@ -410,6 +418,18 @@ impl Registrar {
             }
             _ => None,
         }
+    }
+
+    /// Compares an anchor's clock with that of the replica which gave a ticket.
+    fn has_lost_time(&self, from: SocketAddr, nonce: u64, clocks: &[u8], now: Stamp) -> bool {
+        let agrees = || {
+            let (_, asked) = self.asked.into_iter().flatten().find(|(asked, _)| *asked == nonce)?;
+            let ((_date_s, uptime), _): ((u64, Uptime), _) = codec::decode_prefix(clocks).ok()?;
+            let [asked_ms, heard_ms] = [asked, now].map(|it| (it.raw_ns + it.asleep_ns) / 1_000_000);
+            let reading = Reading { uptime, asked_ms, heard_ms };
+            Some(self.confirmation.as_ref()?.timekeeping().hear(from, reading, self.registries.len()))
+        };
+        agrees() == Some(false)
     }
 
     fn registration(&self, ticket: Ticket) -> Vec<u8> {
@@ -487,6 +507,24 @@ mod tests {
         registrar.hold().confirmation.set_listed(true);
         assert!(next_after(&mut registrar, Standing::Unchecked) <= 3);
         assert_eq!(next_after(&mut registrar, Standing::Landmark), 15);
+    }
+
+    #[test]
+    fn an_anchor_that_wakes_from_a_sleep_which_its_clocks_missed_is_not_listed_again() {
+        let mut registrar = registrar();
+        let confirmation = registrar.hold().confirmation;
+        let mut registers = |missed: Duration| {
+            let now = registrar.deadline();
+            let uptime = Uptime { run: 1, ms: now.raw_ns / 1_000_000 + missed.as_millis() as u64 };
+            let answered = registrar.poll(now).into_iter().filter_map(|(registry, _)| {
+                let ticket = Answer::Ticket { nonce: registrar.nonce, ticket: Ticket { position: 0, seal: [0; 16] } };
+                registrar.handle(registry, &ticket.encode_dated(Duration::ZERO, uptime), now)
+            });
+            answered.count() == 1
+        };
+        let hour = Duration::from_secs(3_600);
+        assert_eq!([Duration::ZERO, Duration::ZERO, hour, hour].map(&mut registers), [true, true, false, false]);
+        assert!(confirmation.timekeeping().lost().is_some());
     }
 
     #[test]

@@ -19,6 +19,7 @@ use alibi_net::clock;
 use alibi_net::udp::{Datagram, Inbox, Outbox, Socket};
 use alibi_onion::survey::sign;
 use alibi_protocol::signpost::bureau_sign;
+use alibi_records::lost_time::Uptime;
 use alibi_records::registration::{Answer, Inquiry, Request, Standing, Ticket};
 use alibi_records::{Scope, addresses};
 use alibi_replica::{Group, Replica};
@@ -160,6 +161,7 @@ pub fn start(
     let registry = Registry { scope: Scope::of(address.ip()), sealer, replica, waiting, unchecked };
     std::thread::Builder::new().name("registry".into()).spawn(move || {
         let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
+        let (run, started_ns) = (rand::random(), clock::raw_ns());
         let mut listed = Addresses { snapshot: 0, log: addresses::Log::new(rand::random()) };
         loop {
             socket.receive(&mut inbox, None).expect("a bound socket can be read");
@@ -191,7 +193,8 @@ pub fn start(
                 }
                 let Some(request) = Request::decode(datagram.bytes) else { continue };
                 if let Some(answer) = request.map_or_else(Some, |request| registry.answer(&datagram, request)) {
-                    outbox.push(datagram.peer, datagram.local, 0, &answer.encode_dated(clock::wall()));
+                    let uptime = Uptime { run, ms: clock::raw_ns().saturating_sub(started_ns) / 1_000_000 };
+                    outbox.push(datagram.peer, datagram.local, 0, &answer.encode_dated(clock::wall(), uptime));
                 }
             }
             socket.send(&mut outbox);

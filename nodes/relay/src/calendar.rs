@@ -55,8 +55,7 @@ impl Calendar {
     /// Takes a registry's datagram, and returns whether it answers the question.
     pub fn receive(&mut self, from: SocketAddr, bytes: &[u8], now: Stamp, wall: Duration) -> bool {
         let Some(date) = Answer::date_of_ticket(bytes, self.nonce) else { return false };
-        // A volunteer may upgrade before the directory does.
-        self.told.insert(from, date.unwrap_or(wall));
+        self.told.insert(from, date);
         let mut dates = Vec::from_iter(self.told.values().copied().chain([wall]));
         dates.sort_unstable();
         let closest = dates.windows(2).map(|pair| (pair[1] - pair[0], pair[0])).min();

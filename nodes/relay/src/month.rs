@@ -171,7 +171,8 @@ impl Record {
 
 #[cfg(test)]
 mod tests {
-    use alibi_base::{Stamp, codec};
+    use alibi_base::Stamp;
+    use alibi_records::lost_time::Uptime;
     use alibi_records::registration::{Answer, Request, Ticket};
 
     use super::*;
@@ -283,13 +284,13 @@ mod tests {
         }
 
         /// Has it carry so many bytes under its machine's date and the replicas', and returns whether it is then spent.
-        fn carry(&mut self, bytes: u64, own: &str, replicas: &[Option<&str>]) -> bool {
+        fn carry(&mut self, bytes: u64, own: &str, replicas: &[&str]) -> bool {
             let Self(month, calendar, now) = self;
             if let Some(question) = month.may_ask(at(own)).then(|| calendar.question(*now, at(own))).flatten() {
                 let nonce = Request::decode(&question).unwrap().unwrap().nonce;
                 let ticket = Answer::Ticket { nonce, ticket: Ticket { position: 0, seal: [0; 16] } };
                 for (port, date) in (1..).zip(replicas) {
-                    let answer = date.map_or(codec::encode(&ticket), |date| ticket.encode_dated(at(date)));
+                    let answer = ticket.encode_dated(at(date), Uptime { run: 0, ms: 0 });
                     assert!(calendar.receive(([192, 0, 2, 1], port).into(), &answer, *now, at(own)));
                     month.count(0, calendar.date(*now)).unwrap();
                 }
@@ -307,7 +308,7 @@ mod tests {
     #[test]
     fn the_cap_holds_when_the_date_falls_back_to_just_after_the_relay_was_switched_off() {
         let folder = tempfile::tempdir().unwrap();
-        let run = |bytes, own, truth| Relay::start(folder.path()).carry(bytes, own, &[Some(truth); 3]);
+        let run = |bytes, own, truth| Relay::start(folder.path()).carry(bytes, own, &[truth; 3]);
         run(1, "2031-12-31T00:00:00Z", "2031-12-31T00:00:00Z");
         assert!(!run(300_000_000, "2032-01-06T12:00:00Z", "2032-01-06T12:00:00Z"));
         assert!(run(700_000_000, "2031-12-31T12:00:00Z", "2032-01-06T13:00:00Z"));
@@ -320,7 +321,7 @@ mod tests {
             let folder = tempfile::tempdir().unwrap();
             let run = |bytes, own: &str, truth: &str| {
                 let [own, truth] = [own, truth].map(|day| format!("2031-{day}T00:00:00Z"));
-                Relay::start(folder.path()).carry(bytes, &own, &vec![Some(&*truth); replicas])
+                Relay::start(folder.path()).carry(bytes, &own, &vec![&*truth; replicas])
             };
             assert!(is_new || !run(1, "03-10", "03-10"));
             run(1, "04-13", "03-13");
@@ -332,11 +333,11 @@ mod tests {
     fn no_one_clock_clears_the_count_and_the_month_ends_on_time_with_the_directory_down() {
         let (right, wrong) = ("2031-03-31T00:00:00Z", "2031-04-13T00:00:00Z");
         for clock in 0..4 {
-            let (folder, mut dates) = (tempfile::tempdir().unwrap(), [Some(right); 4]);
+            let (folder, mut dates) = (tempfile::tempdir().unwrap(), [right; 4]);
             assert!(Relay::start(folder.path()).carry(1 << 30, right, &dates[1..]));
-            dates[clock] = Some(wrong);
+            dates[clock] = wrong;
             let mut relay = Relay(Month::open(folder.path(), 2.0, None).unwrap(), Calendar::new(7), Stamp::default());
-            assert!(relay.carry(1 << 30, dates[0].unwrap(), &dates[1..]), "clock {clock}");
+            assert!(relay.carry(1 << 30, dates[0], &dates[1..]), "clock {clock}");
             assert!(relay.after(23).carry(0, wrong, &[]) && !relay.after(1).carry(0, right, &[]), "clock {clock}");
         }
     }
@@ -344,18 +345,11 @@ mod tests {
     #[test]
     fn what_it_carried_before_it_learned_the_date_counts_in_that_month() {
         let (folder, [march, april]) = (tempfile::tempdir().unwrap(), ["2031-03-30T00:00:00Z", "2031-04-02T00:00:00Z"]);
-        Relay::start(folder.path()).carry(300_000_000, march, &[Some(march)]);
+        Relay::start(folder.path()).carry(300_000_000, march, &[march]);
         let mut relay = Relay::start(folder.path());
         relay.carry(600_000_000, april, &[]);
-        relay.after(1).carry(0, april, &[Some(april)]);
+        relay.after(1).carry(0, april, &[april]);
         assert_eq!((relay.0.used_bytes, relay.0.ends), (600_000_000, at("2031-05-01T00:00:00Z")));
-    }
-
-    #[test]
-    fn under_a_directory_that_gives_no_date_it_goes_by_its_own() {
-        let folder = tempfile::tempdir().unwrap();
-        assert!(Relay::start(folder.path()).carry(1 << 30, "2031-03-30T00:00:00Z", &[None; 3]));
-        assert!(!Relay::start(folder.path()).carry(0, "2031-04-01T00:00:00Z", &[None; 3]));
     }
 
     #[test]

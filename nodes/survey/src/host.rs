@@ -1,5 +1,6 @@
 //! The boot and the machine in which this process runs.
 
+use std::time::Duration;
 use std::{env, fs, io};
 
 use alibi_directory::surveys::Boot;
@@ -20,11 +21,11 @@ const DESCRIBED_IN: [&str; 4] = [
     "/sys/hypervisor/type",
 ];
 
-pub(crate) fn boot() -> io::Result<Boot> {
+pub(crate) fn boot(asleep: Duration) -> io::Result<Boot> {
     let added = |variable| env::var(variable).unwrap_or_default();
     let id = clock::boot_id()?;
     let host = description(|path| fs::read_to_string(path).unwrap_or_default(), &id) + &added(MACHINE_VARIABLE);
-    Ok(Boot::new(&(id + &added(REBOOTS_VARIABLE)), clock::asleep_since_boot()).on(&host))
+    Ok(Boot::new(&(id + &added(REBOOTS_VARIABLE)), asleep).on(&host))
 }
 
 /// A file that a machine lacks is a part of its description too. One with no id is known only for as long as it runs.

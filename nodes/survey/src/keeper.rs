@@ -12,6 +12,7 @@ use alibi_records::registration::{Hold, Standing};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
+use crate::lost_time::LostTime;
 use crate::note::Note;
 use crate::timer::Timer;
 
@@ -34,6 +35,7 @@ pub(crate) struct Keeper {
     started: Stamp,
     directory: Follower,
     runtime: Handle,
+    lost_time: LostTime,
     note: Note,
     noted: Vec<Conflict>,
     call: Option<JoinHandle<Option<Surveys>>>,
@@ -52,8 +54,9 @@ impl Keeper {
         directory: Follower,
         runtime: Handle,
     ) -> io::Result<Self> {
+        let lost_time = LostTime::recall(home, hold.confirmation.clone(), runtime.clone())?;
         // The stamp comes first, so that any suspend which the boot lacks shows in it.
-        let (started, boot) = (clock::now(), crate::host::boot()?);
+        let (started, boot) = (clock::now(), crate::host::boot(clock::asleep_since_boot() + lost_time.total())?);
         let is_first_boot = is_first_boot(home, boot)
             .inspect_err(|error| tracing::warn!(%error, "cannot tell whether this is this node's first boot"))
             .unwrap_or(false);
@@ -68,6 +71,7 @@ impl Keeper {
             started,
             directory,
             runtime,
+            lost_time,
             note,
             noted,
             call: None,
@@ -84,8 +88,9 @@ impl Keeper {
 
     /// Stops the anchor, or lets it go on. Returns whether it may.
     pub fn enforce(&mut self, now: Stamp) -> bool {
+        let keeps_time = now.slept_since(self.started) || self.lost_time.mind(now);
         let view = self.directory.view();
-        let role = view.roster.role(&self.key).filter(|role| role.surveyed().is_some());
+        let role = view.roster.role(&self.key).filter(|role| role.surveyed().is_some() && keeps_time);
         let doubt = role.map_or(Some(Standing::Unchecked), |_| self.timer.doubt(now));
         self.hold.confirmation.set_steady(role.is_some_and(|role| role.is_steady()) && self.timer.is_steady());
         self.hold.confirmation.set(self.started, doubt);
@@ -121,7 +126,8 @@ impl Keeper {
         self.hold.confirmation.set_listed(is_listed);
         self.is_listed = is_listed;
 
-        if self.call.is_some() || now < self.called + CALL_EVERY || !is_enrolled || now.slept_since(self.started) {
+        let has_slept = now.slept_since(self.started) || self.hold.confirmation.timekeeping().is_in_doubt();
+        if self.call.is_some() || now < self.called + CALL_EVERY || !is_enrolled || has_slept {
             return;
         }
         let (dispatch, is_news) = self.timer.dispatch(now, is_listed);

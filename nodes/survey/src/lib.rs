@@ -9,6 +9,7 @@
 mod driver;
 mod host;
 mod keeper;
+mod lost_time;
 mod note;
 mod places;
 mod schedule;
