@@ -19,6 +19,7 @@ mod shares;
 mod stamp;
 pub mod stderr;
 pub mod version;
+pub mod wire;
 
 pub use delivery::{Delivery, Heard, Span};
 pub use hash::Hash;

@@ -57,6 +57,8 @@ pub enum Fault {
     UnsteadyTimer,
     /// An open survey names whichever boot comes.
     AnyBootIsFirst,
+    /// No bug: it speaks as a later release may, with an extra in every message.
+    LaterRelease,
 }
 
 #[cfg(feature = "planted")]

@@ -1,8 +1,7 @@
 //! What tells programs of different releases that they cannot understand each other.
 //!
-//! The encoding names no field, so a message whose shape has changed could be misread. Each number here therefore
-//! goes up with any such change, and is compared before anything else is read. Calls among the cooperative's nodes
-//! need no number: a changed call takes a new name.
+//! Ordinary releases leave these numbers alone, and [extend](crate::wire) their messages. Raising one stops everyone who has yet
+//! to upgrade, so it is only for a change that cannot be made otherwise. Each is compared before anything else is read.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +9,7 @@ pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// The version of all that a relay reads: cells, challenges and registration. It is at most 15.
 pub const CELLS: u8 = 3;
 /// The version of what a client and its endpoint say inside a circuit. Relays never see it.
-pub const MESSAGES: u8 = 4;
+pub const MESSAGES: u8 = 5;
 
 /// What a node tells a caller about itself, when their versions differ. No release may change its encoding.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -1,6 +1,6 @@
 //! The payload-free messages of a circuit.
 
-use alibi_base::{Hash, PublicKey};
+use alibi_base::{Hash, PublicKey, wire};
 use alibi_records::receipts::{Attempts, Context, ItemTag, NotSaved, Run, RunId, Saved, SessionId};
 use alibi_records::snapshot::{ProvenAnchor, SignedHead};
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,13 @@ pub enum Up {
     },
 }
 
+impl Up {
+    /// The error is the kind to [decline](Down::Declined).
+    pub fn read(message: &[u8]) -> Result<Self, u32> {
+        wire::read(message).map_err(|_| wire::kind(message).unwrap_or(u32::MAX))
+    }
+}
+
 /// From the endpoint.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Down {
@@ -90,6 +97,10 @@ pub enum Down {
     /// The service that she asked it to try is none of these.
     NoSuchService {
         listed: Vec<String>,
+    },
+    /// It could not read a message of this [kind](alibi_base::wire::kind), so asking again is of no use.
+    Declined {
+        kind: u32,
     },
 }
 
@@ -136,4 +147,17 @@ pub struct Claims {
     /// How long the notice that it is saved may wait for a reply to ride on. The run may spend some of that time
     /// waiting for others, to share a call to the log.
     pub notice_within_ms: u16,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_releases_advice_is_skipped_and_its_demands_and_new_kinds_are_declined() {
+        let with_extra = |number: u8| [wire::write(&Up::Contacts), vec![number, 1, 9]].concat();
+        assert!(matches!(Up::read(&with_extra(2)), Ok(Up::Contacts)));
+        assert_eq!(Up::read(&with_extra(3)).err(), wire::kind(&wire::write(&Up::Contacts)).ok());
+        assert_eq!(Up::read(&wire::write(&(200_u32, "news"))).err(), Some(200));
+    }
 }

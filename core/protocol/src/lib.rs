@@ -1,4 +1,4 @@
-//! What a client and its endpoint say to each other inside a circuit, encoded with `alibi_base::codec`.
+//! What a client and its endpoint say to each other inside a circuit, encoded with `alibi_base::wire`.
 //!
 //! Cells, timing and resends are the onion crate's. Control messages may be lost, so whoever asks asks again.
 

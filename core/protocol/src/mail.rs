@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::io;
 
-use alibi_base::{BadInput, Hash, PublicKey, codec};
+use alibi_base::{BadInput, Hash, PublicKey, wire};
 pub use alibi_records::receipts::{Attempt, ItemMark, MOST_ATTEMPTS, SessionId};
 use alibi_records::receipts::{ItemTag, story_key};
 use serde::de::DeserializeOwned;
@@ -284,7 +284,7 @@ pub async fn read_frame<T: DeserializeOwned>(source: &mut (impl AsyncRead + Unpi
     if source.take(length.into()).read_to_end(&mut bytes).await? < length as usize {
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
-    codec::decode(&bytes).or(Err(io::ErrorKind::InvalidData.into()))
+    wire::read(&bytes).or(Err(io::ErrorKind::InvalidData.into()))
 }
 
 /// Reads the mark that an inbox's answers start with.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use alibi_base::{Hash, codec};
+use alibi_base::{Hash, codec, wire};
 use alibi_records::credential::Credential;
 use alibi_records::receipts::{ItemTag, SessionId};
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,10 @@ pub struct MessageId {
     pub number: u64,
     /// The sender is done with every message below this number.
     pub floor: u64,
+}
+
+impl wire::Extra for MessageId {
+    const NUMBER: u32 = 1;
 }
 
 /// No program asks for this port. An upload does, which tells the client that its stream is not worth waiting for.
@@ -118,12 +122,11 @@ pub struct Standing {
 
 impl Request {
     pub fn encode(&self, id: Option<MessageId>) -> Vec<u8> {
-        id.map_or_else(|| codec::encode(self), |id| codec::encode(&(self, id)))
+        wire::write_with(self, id.as_ref())
     }
 
     pub fn decode(bytes: &[u8]) -> Option<(Self, Option<MessageId>)> {
-        let (request, rest) = codec::decode_prefix(bytes).ok()?;
-        Some((request, if rest.is_empty() { None } else { Some(codec::decode(rest).ok()?) }))
+        wire::read_with(bytes).ok()
     }
 
     /// The most of a stream's bytes that its reply may hold.

@@ -5,7 +5,7 @@
 use std::io::{self, Read};
 use std::ops::Range;
 
-use alibi_base::{Hash, codec};
+use alibi_base::{Hash, wire};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -119,7 +119,7 @@ pub fn file_name(sent: &str) -> String {
 
 /// An ask or an answer, after its length.
 pub fn frame(value: &impl Serialize) -> Vec<u8> {
-    let bytes = codec::encode(value);
+    let bytes = wire::write(value);
     [&(bytes.len() as u32).to_be_bytes()[..], &bytes].concat()
 }
 
@@ -128,7 +128,7 @@ pub async fn read_frame<T: DeserializeOwned>(source: &mut (impl AsyncRead + Unpi
     let length = Some(source.read_u32().await?).filter(|length| *length <= MAX_FRAME_BYTES);
     let mut bytes = vec![0; length.ok_or(io::ErrorKind::InvalidData)? as usize];
     source.read_exact(&mut bytes).await?;
-    codec::decode(&bytes).or(Err(io::ErrorKind::InvalidData.into()))
+    wire::read(&bytes).or(Err(io::ErrorKind::InvalidData.into()))
 }
 
 /// The length and SHA-256 of all that can be read.

@@ -1,8 +1,8 @@
-//! A call's bytes on its stream: an 8-byte tag, then a message each way. A message is a `u32` length and postcard.
+//! A call's bytes on its stream: an 8-byte tag, then a message each way. A message is a `u32` length and its [bytes](wire).
 //!
 //! A refusal is a stream reset with a code, so it costs the server no buffer.
 
-use alibi_base::{Hash, codec};
+use alibi_base::{Hash, wire};
 use quinn::{ConnectionError, ReadError, ReadExactError, RecvStream, SendStream, TransportErrorCode, VarInt};
 use rustls::AlertDescription;
 use serde::Serialize;
@@ -26,11 +26,11 @@ pub(crate) fn tag<C: Call>() -> Tag {
 }
 
 pub(crate) fn encode(value: &impl Serialize, limit: usize) -> Result<Vec<u8>, Error> {
-    Some(codec::encode(value)).filter(|bytes| bytes.len() <= limit).ok_or(Error::TooLarge)
+    Some(wire::write(value)).filter(|bytes| bytes.len() <= limit + wire::ROOM_FOR_EXTRAS).ok_or(Error::TooLarge)
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(message: Vec<u8>) -> Result<T, Error> {
-    codec::decode(&message).map_err(|_| Error::Malformed)
+    wire::read(&message).map_err(|_| Error::Malformed)
 }
 
 /// Sends one message after `prefix`, and ends the stream.
@@ -55,7 +55,7 @@ pub(crate) async fn read_array<const N: usize>(stream: &mut RecvStream) -> Resul
 /// Reads one message and the end of the stream.
 pub(crate) async fn read(stream: &mut RecvStream, limit: usize) -> Result<Vec<u8>, Error> {
     let len = u32::from_be_bytes(read_array(stream).await?) as usize;
-    if len > limit {
+    if len > limit + wire::ROOM_FOR_EXTRAS {
         return Err(Error::TooLarge);
     }
     let mut message = Vec::with_capacity(len.min(FIRST_ALLOCATION));

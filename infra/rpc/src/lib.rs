@@ -24,9 +24,9 @@ pub use timers::next_beat;
 
 /// A request, with the reply that it gets.
 pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
-    /// Names the call on the wire, as in `"log.submit"`. A call whose encoding changes takes a new name.
+    /// Names the call on the wire, as in `"log.submit"`. A released call keeps its shape, and gains only [extras](alibi_base::wire).
     const NAME: &'static str;
-    /// The most bytes that an encoded request may take. A longer one is refused unread.
+    /// The most bytes that an encoded request may take, beside the room for extras. A longer one is refused unread.
     const MAX_REQUEST: usize = 64 << 10;
     /// The most bytes that an encoded reply may take.
     const MAX_REPLY: usize = 1 << 20;

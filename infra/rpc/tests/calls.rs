@@ -94,7 +94,7 @@ async fn a_call_is_passed_on_as_its_callers_but_only_among_fellows_and_past_both
     assert_eq!(through(&unwanted, &helper, to.key).await, Err(Error::Denied));
     assert_eq!(through(&client, &stranger, to.key).await, Err(Error::Denied));
     assert_eq!(through(&client, &helper, stranger.peer().key).await, Err(Error::NotReady));
-    let long = Junk(ByteBuf::from(vec![0; 100]));
+    let long = Junk(ByteBuf::from(vec![0; 400]));
     assert_eq!(client.call_through(fellow, to.key, &long, PATIENCE).await, Err(Error::TooLarge));
 }
 

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::{Hash, PublicKey, Stamp, codec};
+use alibi_base::{Hash, PublicKey, Stamp, wire};
 use alibi_directory::calls::Enrolment;
 use alibi_directory::{Admissions, View};
 use alibi_onion::client::Trip;
@@ -213,7 +213,7 @@ impl Reception {
                     };
                     Decision::Accept { data, welcome: welcome.encode() }
                 }
-                Err(dismissal) => Decision::Refuse { reason: codec::encode(&dismissal) },
+                Err(dismissal) => Decision::Refuse { reason: wire::write(&dismissal) },
             }
         };
         let is_taken = self.circuits.receive(arrived, Incoming { bytes: &mut *packet.bytes, ..packet }, decide);
@@ -249,7 +249,7 @@ impl Reception {
         let mut dismissed: Vec<_> = self.circuits.circuits().filter_map(dismiss).collect();
         dismissed.sort_unstable_by_key(|(circuit, _)| *circuit);
         for (circuit, dismissal) in dismissed {
-            self.circuits.close(circuit, codec::encode(&dismissal));
+            self.circuits.close(circuit, wire::write(&dismissal));
         }
     }
 
@@ -277,7 +277,7 @@ impl Reception {
     /// If the circuit is gone or full, the reply is lost like a packet.
     pub fn reply(&mut self, asker @ (circuit, trip): Asker, reply: &Reply) {
         self.tally.requests.count(if let Reply::Failed(why) = reply { Some(why.into()) } else { None });
-        let reply = codec::encode(reply);
+        let reply = wire::write(reply);
         self.running.remove(&asker).into_iter().for_each(|(sender, number)| sender.finish(number, &reply));
         let _lost = self.circuits.reply(circuit, trip, reply);
         self.keep_to_shares();
@@ -291,7 +291,7 @@ impl Reception {
     /// If the circuit is gone or full, the message is lost like a packet, and the client asks again.
     pub fn tell(&mut self, circuit: Handle, message: &Down, due: Stamp) {
         self.tally.told(message);
-        let _lost = self.circuits.send_control(circuit, codec::encode(message), due);
+        let _lost = self.circuits.send_control(circuit, wire::write(message), due);
         let in_need = match message {
             Down::Lease(lease) => Duration::from_millis(lease.read_age_ms.into()) > leases::OLD_READ,
             other => matches!(other, Down::NoLease { .. } | Down::Plan { answer: None, .. }),
@@ -364,7 +364,9 @@ impl Reception {
     }
 
     fn control(&mut self, circuit: Handle, message: &[u8], now: Stamp, directory: &impl Directory) -> Option<Errand> {
-        let (caller, message) = (self.circuits.data_mut(circuit)?, codec::decode(message).ok()?);
+        let decline = |kind| self.tell(circuit, &Down::Declined { kind }, now);
+        let message = Up::read(message).map_err(decline).ok()?;
+        let caller = self.circuits.data_mut(circuit)?;
         if let (Up::Claims(_) | Up::TryLog, Some(hers)) = (&message, caller.admission) {
             // The submitter looks for her credential there, and a circuit may outlast that memory.
             self.admissions.admit(&caller.key, Some(hers.credential), &directory.view().revocations, now);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::version::Mismatch;
-use alibi_base::{Peer, PublicKey, Stamp, codec};
+use alibi_base::{Peer, PublicKey, Stamp, wire};
 use alibi_onion::Outgoing;
 use alibi_onion::client::{Cause, Ending, Route};
 use alibi_proof::{Borders, LEAST_RELAYS, Point, Policy};
@@ -563,7 +563,7 @@ fn is_outdated(cached: &Option<Contacts>, relay: &PublicKey) -> bool {
 
 pub fn dismissal(ending: &Ending) -> Option<Dismissal> {
     match ending {
-        Ending::Endpoint { reason } => codec::decode(reason).ok(),
+        Ending::Endpoint { reason } => wire::read(reason).ok(),
         _ => None,
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::{Identity, Stamp, codec};
+use alibi_base::{Identity, Stamp, wire};
 use alibi_onion::client::Event;
 use alibi_onion::{LinkId, Outgoing};
 use alibi_proof::Policy;
@@ -75,7 +75,7 @@ impl Knock {
                 match event {
                     Event::Ready { .. } if self.redemption.is_none() => self.outcome = Some(Ok(())),
                     Event::Control(bytes) => {
-                        if let Ok(Down::Redeemed { accepted }) = codec::decode(&bytes) {
+                        if let Ok(Down::Redeemed { accepted }) = wire::read(&bytes) {
                             self.outcome.get_or_insert(accepted.then_some(()).ok_or(not_enrolled.clone()));
                         }
                     }
