@@ -26,7 +26,9 @@ pub(crate) fn tag<C: Call>() -> Tag {
 }
 
 pub(crate) fn encode(value: &impl Serialize, limit: usize) -> Result<Vec<u8>, Error> {
-    Some(wire::write(value)).filter(|bytes| bytes.len() <= limit + wire::ROOM_FOR_EXTRAS).ok_or(Error::TooLarge)
+    Some(wire::write(value))
+        .filter(|bytes| bytes.len() <= limit.saturating_add(wire::ROOM_FOR_EXTRAS))
+        .ok_or(Error::TooLarge)
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(message: Vec<u8>) -> Result<T, Error> {
@@ -55,7 +57,7 @@ pub(crate) async fn read_array<const N: usize>(stream: &mut RecvStream) -> Resul
 /// Reads one message and the end of the stream.
 pub(crate) async fn read(stream: &mut RecvStream, limit: usize) -> Result<Vec<u8>, Error> {
     let len = u32::from_be_bytes(read_array(stream).await?) as usize;
-    if len > limit + wire::ROOM_FOR_EXTRAS {
+    if len > limit.saturating_add(wire::ROOM_FOR_EXTRAS) {
         return Err(Error::TooLarge);
     }
     let mut message = Vec::with_capacity(len.min(FIRST_ALLOCATION));
