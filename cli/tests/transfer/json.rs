@@ -39,7 +39,15 @@ fn each_command_prints_one_object_whatever_happens() {
 
     let proved =
         json!({ "delivery": "delivered", "reply": "héllo", "bureau": "paris", "verdict": "proved", "saved": true });
-    assert!(tells(&bureau, &["send", "--service", "echo", "héllo"], 0, &proved)["receipt"].is_string());
+    let echoed = tells(&bureau, &["send", "--service", "echo", "héllo"], 0, &proved);
+    assert!(echoed["receipt"].is_string() && echoed["unsealed"].is_null(), "{echoed}");
+    let stored = tells(&bureau, &["send", "hello"], 0, &json!({ "delivery": "delivered" }));
+    let plain = bureau.network.run(&["send", "--home", REPORTER, "--anyway", "--story", "harbour", "hello"]);
+    let notice = stored["unsealed"].as_str().unwrap();
+    assert!(
+        notice.contains("UNSEALED") && notice.contains("no editor's desk") && plain.err.contains(notice),
+        "{plain:?}"
+    );
     tells(&bureau, &["send", "--service", "echo"], 0, &json!({ "reply": null, "reply_hex": "ff0007" }));
     tells(&bureau, &["send", "--service", "none", "hello"], 1, &json!({ "delivery": "not_delivered" }));
     let unsent = json!({ "delivery": "not_sent", "verdict": null, "saved": false });
@@ -49,6 +57,7 @@ fn each_command_prints_one_object_whatever_happens() {
     let sent = tells(&bureau, &["send-file", "bytes"], 0, &json!({ "size": 3, "saved": true }));
     let stored = bureau.network.path("inbox").join(sent["stored_as"].as_str().unwrap());
     assert_eq!(fs::read(stored).unwrap(), [0xff, 0, 7]);
+    assert!(sent["unsealed"].is_string());
     assert_eq!(sent["bytes"]["unproved"] == 0, sent["unproved_round_trips"] == 0, "{sent}");
     let is_proved = |name: &str| {
         fs::write(bureau.network.path(name), name).unwrap();

@@ -155,3 +155,25 @@ fn streams_outlive_every_relay_and_are_reset_when_the_endpoint_dies() {
     let [_, unproved] = agrees_with_the_log(&network, "faults", &proxy.interrupt());
     assert!(unproved > 0, "the round trips that died with their relays are Unproved");
 }
+
+#[test]
+fn a_websocket_opens_by_a_plain_request() {
+    const SWITCHED: &[u8] = b"HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\r\n";
+    let service = TcpListener::bind("127.0.0.1:0").unwrap();
+    let network = Network::with_services(&format!("services.wiki.address = \"{}\"", service.local_addr().unwrap()));
+    thread::spawn(move || {
+        for mut connection in service.incoming().flatten() {
+            let lines = std::io::BufRead::lines(std::io::BufReader::new(&connection)).map_while(Result::ok);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            if ["Upgrade: websocket", "Connection: Upgrade"].iter().all(|line| head.contains(&line.to_string())) {
+                connection.write_all(SWITCHED).and_then(|()| std::io::copy(&mut &connection, &mut &connection)).ok();
+            }
+        }
+    });
+    let (_proxy, address) = start(&network, "live");
+    let (mut connection, mut answer) = (TcpStream::connect(address).unwrap(), [0; SWITCHED.len()]);
+    connection.write_all(b"GET http://wiki/ HTTP/1.1\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\r\n").unwrap();
+    connection.read_exact(&mut answer).unwrap();
+    assert_eq!(answer, SWITCHED);
+    assert!(echoes(&connection, &noise(1, 20_000), || {}));
+}

@@ -8,13 +8,14 @@ use alibi_base::{BadInput, codec};
 use alibi_client::{Client, NoReply, Profile, Refusal, Reporter, Trip, Unfinished};
 use alibi_proof::Verdict;
 use alibi_protocol::advice::Purpose;
-use alibi_protocol::service::{Failure, Reply, Request};
+use alibi_protocol::service::{Failure, INBOX_STORED, Reply, Request};
 use anyhow::{Context, anyhow, bail};
 use serde_json::json;
 
 use super::json::Json;
 use super::{SessionArgs, block_on, message, nothing_sent};
 
+const INBOX: &str = "inbox";
 /// How long to wait for the log after the reply.
 const SAVE_PATIENCE: Duration = Duration::from_secs(15);
 const INTERRUPTED_PATIENCE: Duration = Duration::from_secs(1);
@@ -26,7 +27,7 @@ pub struct Send {
     /// The text to send, or - for standard input [default: -]
     message: Option<String>,
     /// The bureau's service that gets it
-    #[arg(long, value_name = "NAME", default_value = "inbox")]
+    #[arg(long, value_name = "NAME", default_value = INBOX)]
     service: String,
     /// If no circuit can prove your policy, send by one that has no relay in your countries. That is Unproved, and exits 1
     #[arg(long)]
@@ -96,10 +97,11 @@ async fn send(reporter: &Reporter, profile: Profile, request: Request, json: &Js
         reporter.damage().iter().for_each(|notice| tracing::warn!("{notice}"));
     }
     client.hush_when(crate::signals::has_come());
+    let is_for_inbox = matches!(&request, Request::Message { service, .. } if service.eq_ignore_ascii_case(INBOX));
     let trip = client.round_trip(request);
     client.finish();
     json.note(json!({ "delivery": "unknown" }));
-    let mut following = std::pin::pin!(follow(&client, trip, has_choice, json));
+    let mut following = std::pin::pin!(follow(&client, trip, has_choice, is_for_inbox, json));
     tokio::select! {
         outcome = &mut following => outcome?,
         () = stop => {
@@ -112,7 +114,7 @@ async fn send(reporter: &Reporter, profile: Profile, request: Request, json: &Js
     Ok(ExitCode::SUCCESS)
 }
 
-async fn follow(client: &Client, trip: Trip, has_choice: bool, json: &Json) -> anyhow::Result<()> {
+async fn follow(client: &Client, trip: Trip, has_choice: bool, is_for_inbox: bool, json: &Json) -> anyhow::Result<()> {
     let reply = trip.reply.await;
     let delivery = match &reply {
         Ok(Ok(Reply::Body(_))) => "delivered",
@@ -121,6 +123,11 @@ async fn follow(client: &Client, trip: Trip, has_choice: bool, json: &Json) -> a
         _ => "unknown",
     };
     json.note(json!({ "delivery": delivery, "bureau": client.last_bureau() }));
+    let is_at_inbox = match &reply {
+        Ok(Ok(Reply::Body(body))) => body.starts_with(INBOX_STORED.as_bytes()),
+        _ => is_for_inbox && delivery == "unknown",
+    };
+    is_at_inbox.then(|| tell_unsealed("message", json));
     let delivered = match reply {
         Ok(Ok(Reply::Body(body))) if json.wanted => {
             json.note(match String::from_utf8(body) {
@@ -169,6 +176,16 @@ async fn follow(client: &Client, trip: Trip, has_choice: bool, json: &Json) -> a
         Err(None) if is_lost => bail!("delivered, but its receipt is not saved, and could not be kept in your home"),
         Err(None) => bail!("delivered, but its receipt is not saved yet"),
     }
+}
+
+/// She must not take "delivered" to mean that an editor will see it.
+pub fn tell_unsealed(what: &str, json: &Json) {
+    let notice = format!(
+        "A {what} sent this way lies UNSEALED in the bureau's inbox, and no editor's desk shows it. Only the bureau's \
+         operator can pass it on. `alibi post` seals it for your editors."
+    );
+    eprintln!("{notice}");
+    json.note(json!({ "unsealed": notice }));
 }
 
 /// A word for programs, and some for her. `not delivered` is said only if the service cannot have the message, since a reporter may then send it again.

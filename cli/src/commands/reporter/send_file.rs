@@ -109,6 +109,7 @@ pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
         true => "the file may have arrived; the same command finds out, and resumes it if not",
         false => "the file is not delivered yet; the same command resumes it",
     })?;
+    super::send::tell_unsealed("file", json);
     let (mut account, recorded) = upload.settle(&tally, others);
     account.content = account.content.given(saved);
     recorded.unwrap_or_else(|why| eprintln!("alibi: {why:#}"));

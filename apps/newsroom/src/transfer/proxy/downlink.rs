@@ -9,19 +9,22 @@ use std::task::{Context, Poll, ready};
 use tokio::io::AsyncWrite;
 use tokio::net::tcp::WriteHalf;
 
+use super::uplink::Switch;
+
 const CLOSE: &[u8] = b"Connection: close\r\n";
-/// As far as the first digit of a status.
-const TELLING_BYTES: usize = "HTTP/1.1 2".len();
+/// As far as the status.
+const TELLING_BYTES: usize = "HTTP/1.1 200".len();
 
 pub struct Downlink {
     /// How the present line begins, until a final answer's first line has passed.
     line: Option<Vec<u8>>,
     owed: &'static [u8],
+    switch: Option<Switch>,
 }
 
 impl Downlink {
-    pub fn new(is_http: bool) -> Self {
-        Self { line: is_http.then(Vec::new), owed: b"" }
+    pub fn new(is_http: bool, switch: Option<Switch>) -> Self {
+        Self { line: is_http.then(Vec::new), owed: b"", switch }
     }
 
     fn write(
@@ -37,10 +40,12 @@ impl Downlink {
         let rest_of_line = bytes.split_inclusive(|&byte| byte == b'\n').next().unwrap_or_default();
         let written = &bytes[..ready!(to.poll_write(context, rest_of_line))?];
         line.extend(written.iter().take(TELLING_BYTES - line.len()));
-        if written.ends_with(b"\n")
-            && matches!(std::mem::take(line).strip_prefix(b"HTTP/1."), Some([_, b' ', b'2'..=b'9']))
-        {
-            (self.line, self.owed) = (None, CLOSE);
+        if written.ends_with(b"\n") {
+            match (std::mem::take(line).strip_prefix(b"HTTP/1."), &self.switch) {
+                (Some([_, b' ', b'2'..=b'9', ..]), _) => (self.line, self.owed) = (None, CLOSE),
+                (Some([_, b' ', b'1', b'0', b'1']), Some(switch)) => (self.line, _) = (None, switch.set(())),
+                _ => {}
+            }
         }
         Poll::Ready(Ok(written.len()))
     }
@@ -63,8 +68,8 @@ mod tests {
 
     use super::*;
 
-    fn given(is_http: bool, answer: &str, step: usize) -> String {
-        let (mut downlink, mut rest, mut all) = (Downlink::new(is_http), answer.as_bytes(), Vec::new());
+    fn given(mut downlink: Downlink, answer: &str, step: usize) -> String {
+        let (mut rest, mut all) = (answer.as_bytes(), Vec::new());
         let context = &mut Context::from_waker(Waker::noop());
         while let Poll::Ready(Ok(count @ 1..)) =
             downlink.write(Pin::new(&mut all), context, &rest[..step.min(rest.len())])
@@ -78,8 +83,26 @@ mod tests {
     fn only_the_final_answer_to_a_plain_request_is_marked_as_the_connections_last() {
         let answer = "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\n\r\nHTTP/1.1 200 OK\r\nis its body";
         for step in 1..=answer.len() {
-            assert_eq!(given(true, answer, step), answer.replacen("OK\r\n", "OK\r\nConnection: close\r\n", 1));
-            assert_eq!(given(false, answer, step), answer);
+            assert_eq!(
+                given(Downlink::new(true, None), answer, step),
+                answer.replacen("OK\r\n", "OK\r\nConnection: close\r\n", 1)
+            );
+            assert_eq!(given(Downlink::new(false, None), answer, step), answer);
+        }
+    }
+
+    #[test]
+    fn only_a_service_that_switches_gets_the_connection_for_good() {
+        let (switched, declined) =
+            ("HTTP/1.1 101 OK\r\n\r\nHTTP/1.1 200 OK\r\n", "HTTP/1.1 426 No\r\n\r\nHTTP/1.1 101\r\n");
+        for step in 1..=switched.len() {
+            for (answer, expected) in
+                [(switched, switched), (declined, &declined.replace("No\r\n", "No\r\nConnection: close\r\n"))]
+            {
+                let switch = Switch::default();
+                assert_eq!(given(Downlink::new(true, Some(switch.clone())), answer, step), expected);
+                assert_eq!(switch.get().is_some(), answer == switched);
+            }
         }
     }
 }

@@ -5,7 +5,7 @@ use httparse::{EMPTY_HEADER, Status};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 
-use super::uplink::Body;
+use super::uplink::{Body, Switch};
 use super::{Asked, Complaint, Denial};
 
 const LONGEST_HEAD: usize = 64 * 1024;
@@ -13,6 +13,8 @@ const LONGEST_HEAD: usize = 64 * 1024;
 const NOT_PASSED_ON: [&str; 7] =
     ["host", "connection", "proxy-connection", "proxy-authorization", "keep-alive", "upgrade", "te"];
 const FRAMING: [&str; 2] = ["content-length", "transfer-encoding"];
+/// How the protocols begin that `Upgrade` may not ask for.
+const HTTP_ITSELF: [&str; 3] = ["h2", "http", "tls"];
 
 /// `None` if the program went away first.
 pub async fn hear(connection: &mut TcpStream) -> Result<Option<Asked>, Complaint> {
@@ -50,7 +52,7 @@ pub fn parse(bytes: &[u8]) -> Result<Option<Asked>, String> {
     let host = name.trim_matches(['[', ']']).to_owned();
     if method == "CONNECT" {
         let (port, welcome) = (origin.port_u16().ok_or("its CONNECT names no port")?, b"HTTP/1.1 200 OK\r\n\r\n");
-        return Ok(Some(Asked { host, port, welcome, head: Vec::new(), early, body: Body::Endless }));
+        return Ok(Some(Asked { host, port, welcome, head: Vec::new(), early, body: Body::Endless, switch: None }));
     }
     if origin.scheme_str() != Some("http") {
         return Err("only an http:// URL is fetched without CONNECT".into());
@@ -78,8 +80,16 @@ pub fn parse(bytes: &[u8]) -> Result<Option<Asked>, String> {
             head.extend([header.name.as_bytes(), b": ", header.value, b"\r\n"].concat());
         }
     }
-    head.extend(b"Connection: close\r\n\r\n");
-    Ok(Some(Asked { host, port, welcome: b"", head, early, body: body.ok_or("the length of its body is unclear")? }))
+    // A newer HTTP would let the program send other hosts' requests to this service.
+    let is_http = |name: &&[u8]| HTTP_ITSELF.iter().any(|it| name.to_ascii_lowercase().starts_with(it.as_bytes()));
+    let protocols = Vec::from_iter(values("upgrade").into_iter().filter(|name| !name.is_empty() && !is_http(name)));
+    let switch = (!protocols.is_empty()).then(Switch::default);
+    match switch {
+        Some(_) => head.extend([b"Upgrade: ", &*protocols.join(&b','), b"\r\nConnection: Upgrade\r\n\r\n"].concat()),
+        None => head.extend(b"Connection: close\r\n\r\n"),
+    }
+    let body = body.ok_or("the length of its body is unclear")?;
+    Ok(Some(Asked { host, port, welcome: b"", head, early, body, switch }))
 }
 
 /// A page's script could read this, so the cause is told only to the reporter.
@@ -130,6 +140,21 @@ mod tests {
     async fn a_tunnel_keeps_the_bytes_that_came_with_its_head() {
         let request = "CONNECT [2001:db8::1]:22 HTTP/1.0\r\n\r\nSSH-2.0";
         assert_eq!(passed(request, request.len() - 2).await, Some(("2001:db8::1".into(), 22, "SSH-2.0".into())));
+    }
+
+    #[tokio::test]
+    async fn more_follows_a_request_to_upgrade_only_once_its_service_has_switched() {
+        let request =
+            |protocols| format!("GET http://wiki/ HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: {protocols}\r\n\r\n");
+        let upgrade = "GET / HTTP/1.1\r\nHost: wiki\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\r\n";
+        for has_switched in [false, true] {
+            let (asked, mut all) = (parse(request("h2c, websocket").as_bytes()).unwrap().unwrap(), String::new());
+            has_switched.then(|| asked.switch.as_ref().unwrap().set(()));
+            asked.uplink(&b"more"[..]).read_to_string(&mut all).await.unwrap();
+            assert_eq!(all, format!("{upgrade}{}", if has_switched { "more" } else { "" }));
+        }
+        let plain = parse(request("H2C, TLS/1.3").as_bytes()).unwrap().unwrap();
+        assert!(plain.switch.is_none() && plain.head.ends_with(b"wiki\r\nConnection: close\r\n\r\n"));
     }
 
     #[test]

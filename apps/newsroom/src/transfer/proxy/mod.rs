@@ -45,6 +45,8 @@ struct Asked {
     /// What has been read of the program's further bytes, and how many of those are for the service.
     early: Vec<u8>,
     body: uplink::Body,
+    /// If it asks the service for another protocol.
+    switch: Option<uplink::Switch>,
 }
 
 impl Asked {
@@ -188,7 +190,7 @@ async fn attend(
             return Err(complaint);
         }
     };
-    let (target, downlink) = (asked.target(), downlink::Downlink::new(!asked.head.is_empty()));
+    let (target, downlink) = (asked.target(), downlink::Downlink::new(!asked.head.is_empty(), asked.switch.clone()));
     let ended = tokio::select! {
         ended = stream.carry_through(program, |rest| Box::new(asked.uplink(rest)), downlink, &nudge) => Some(ended),
         _ = stopping.changed() => None,

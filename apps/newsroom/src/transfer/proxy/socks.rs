@@ -27,6 +27,7 @@ pub async fn hear(connection: &mut TcpStream) -> Result<Option<Asked>, Complaint
     Ok(Some(Asked {
         host,
         port,
+        switch: None,
         welcome: &const { reply(0) },
         head: Vec::new(),
         early: Vec::new(),

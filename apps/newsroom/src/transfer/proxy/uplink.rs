@@ -5,6 +5,7 @@
 
 use std::io::{self, Cursor};
 use std::pin::Pin;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 
 use httparse::{Status, parse_chunk_size};
@@ -13,6 +14,9 @@ use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 use super::Asked;
 
 const LONGEST_LINE: usize = 8 * 1024;
+
+/// It is set once a service has switched to the protocol that a request asked for. All that follows is then its own.
+pub type Switch = Arc<OnceLock<()>>;
 
 /// What is still to come for this service.
 pub enum Body {
@@ -64,13 +68,17 @@ impl Body {
 struct Limited<R> {
     reader: R,
     body: Option<Body>,
+    switch: Option<Switch>,
 }
 
 impl<R: AsyncRead + Unpin> AsyncRead for Limited<R> {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let (Self { reader, body: wanted }, start) = (self.get_mut(), buffer.filled().len());
+        let (Self { reader, body: wanted, switch }, start) = (self.get_mut(), buffer.filled().len());
         if let Some(body) = wanted {
             ready!(Pin::new(reader).poll_read(context, buffer))?;
+            if switch.as_ref().is_some_and(|it| it.get().is_some()) {
+                *body = Body::Endless;
+            }
             let end = start + body.take(&buffer.filled()[start..]).ok_or(io::ErrorKind::InvalidData)?;
             wanted.take_if(|_| end < buffer.filled().len());
             buffer.set_filled(end);
@@ -82,6 +90,7 @@ impl<R: AsyncRead + Unpin> AsyncRead for Limited<R> {
 impl Asked {
     /// All that its service gets, given the rest of what the program sends.
     pub fn uplink(self, rest: impl AsyncRead + Unpin) -> impl AsyncRead + Unpin {
-        Cursor::new(self.head).chain(Limited { reader: Cursor::new(self.early).chain(rest), body: Some(self.body) })
+        let reader = Cursor::new(self.early).chain(rest);
+        Cursor::new(self.head).chain(Limited { reader, body: Some(self.body), switch: self.switch })
     }
 }
