@@ -2,28 +2,33 @@
 
 use std::fs::{self, File};
 use std::future::ready;
+use std::io;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use alibi_base::{BadInput, Identity, Peer, PublicKey, files};
+use alibi_base::{BadInput, Hash, Identity, Peer, PublicKey, Signature, codec, files};
 use alibi_log::archiving::{Incomplete, back_up};
 use alibi_records::Network;
 use alibi_records::receipts::Day;
-use alibi_replica::Admin;
+use alibi_replica::{Admin, Holders};
 use anyhow::{Context, bail, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 
+use crate::folder::in_use;
 use crate::replicas::{FORMAT, Group, check_format};
 use crate::strays::{advice, strays};
+use crate::unfinished::make_private_folder;
 use crate::{Folder, Session};
 
 /// Names a backup's groups. It is written last, so a first backup that broke off has none.
 const CONTENTS: &str = "backup.toml";
 /// A store with all that the shards have dropped.
 pub(crate) const ARCHIVE: &str = "archive";
+const SIGNED: &str = "alibi contents of a backup 1";
+const CHANGED: &str = "is not as `alibi admin backup` left it";
 const LOCK: &str = "lock";
 const CLOCK_TIME: Duration = Duration::from_secs(3);
 
@@ -35,7 +40,15 @@ pub(crate) struct Contents {
     operator: PublicKey,
     /// A shard that it lacks did not exist before this day. A release before 0.6 wrote none.
     pub date: Option<Day>,
+    /// The operator's, of the rest. A release before 0.9 wrote none.
+    signature: Option<Signature>,
     pub groups: Vec<Group>,
+}
+
+impl Contents {
+    fn text(&self) -> Vec<u8> {
+        codec::encode(&(self.format, self.date, &self.groups))
+    }
 }
 
 /// Those of the backup in a folder, if there is one.
@@ -56,10 +69,46 @@ pub(crate) fn hold_still(folder: &Path) -> Result<Option<File>, BadInput> {
 }
 
 impl Folder {
-    /// Each opens a backup of the log. A replica has one too, so a backup outlives the loss of this folder.
+    /// Those that this folder has of the keys to which any backup was ever sealed.
     pub(crate) fn backup_keys(&self) -> anyhow::Result<Vec<Identity>> {
-        let of_log = self.network.log_keys.iter().flat_map(|key| Identity::read(&self.key_path(key)));
-        Ok([self.home().identity()?].into_iter().chain(of_log).collect())
+        let listed = self.network.log_keys.iter().chain(&self.network.operator_keys);
+        let others = listed.flat_map(|key| Identity::read(&self.key_path(key)));
+        Ok([self.home().identity()?].into_iter().chain(others).collect())
+    }
+
+    /// A log replica has one of the current ones too, so a backup outlives the loss of this folder.
+    fn backup_holders(&self) -> anyhow::Result<Holders> {
+        let of_log = in_use(&self.network.log_keys).and_then(|key| Identity::read(&self.key_path(key)).ok());
+        Ok(Holders { current: [self.home().identity()?].into_iter().chain(of_log).collect(), all: self.backup_keys()? })
+    }
+
+    /// Is there once this folder has sealed a backup at that place.
+    fn mark_of_backup(&self, backup: &Path) -> io::Result<PathBuf> {
+        let place = Hash::of_parts(&[backup.canonicalize()?.as_os_str().as_encoded_bytes()]);
+        Ok(self.home().path().join(format!("backups/{place:.32}")))
+    }
+
+    /// Refuses a source that has been made to look like what no key vouches for: a replica's folder, or a backup of an
+    /// earlier release. Returns what to tell the operator of such a backup.
+    pub(crate) fn check_seal(&self, source: &Path) -> anyhow::Result<Option<String>> {
+        let contents = contents_of(source, &self.network)?;
+        if let Some(contents @ Contents { signature: Some(signature), operator, .. }) = &contents {
+            ensure!(
+                operator.verifies(SIGNED, &contents.text(), signature),
+                files::blame(&source.join(CONTENTS), CHANGED)
+            );
+            for copy in contents.groups.iter().map(|group| source.join(group.to_string())) {
+                // One that cannot be read is refused if it is wanted.
+                let is_sealed = alibi_replica::examine(&copy).map_or(true, |it| it.is_authenticated);
+                ensure!(is_sealed, files::blame(&copy, CHANGED));
+            }
+            return Ok(None);
+        }
+        let was_sealed = self.mark_of_backup(source).is_ok_and(|mark| mark.exists());
+        let why = "you made a sealed backup here, and this is not one. If you put it here yourself, move it elsewhere";
+        ensure!(!was_sealed, files::blame(source, why));
+        Ok(contents
+            .map(|_| "An earlier release made this backup, so nothing shows that it was not changed since.".into()))
     }
 }
 
@@ -83,7 +132,8 @@ impl Session {
             ensure!(groups.iter().any(|group| group.shard == old.shard), "{} {why}", out.display());
         }
         // One that cannot be opened is for the copying to mend or refuse.
-        if let Ok(ledger) = alibi_directory::ledger_in(&out.join(self.directory_group().to_string())) {
+        let holders = self.folder.backup_holders()?;
+        if let Ok(ledger) = alibi_directory::ledger_in(&out.join(self.directory_group().to_string()), &holders.all) {
             let why = "has orders that the directory has lost, and may be their only copy: back up into a new folder";
             ensure!(ledger.done.is_subset(&self.read_and_record().await?.1.done), "{} {why}", out.display());
         }
@@ -91,16 +141,24 @@ impl Session {
         for group in &groups {
             let (node, folder) = (&self.node, out.join(group.to_string()));
             let copied = match group.shard {
-                Some(_) => back_up(node, &group.members, &folder, &archive, &self.folder.backup_keys()?).await,
-                None => Admin::new(node, &group.members).backup(&folder).await.map(drop).map_err(Into::into),
+                Some(_) => back_up(node, &group.members, &folder, &archive, &holders).await,
+                None => {
+                    let admin = Admin::new(node, &group.members);
+                    admin.backup_with(&folder, &holders, |_, _| Ok(Vec::new())).await.map(drop).map_err(Into::into)
+                }
             };
             match copied.with_context(|| format!("cannot back up {group}")) {
                 Err(why) if why.is::<Incomplete>() => incomplete = Err(why),
                 copied => copied?,
             }
         }
-        let operator = self.folder.home().identity()?.public();
-        files::write_toml(&out.join(CONTENTS), &Contents { format: FORMAT, operator, date, groups: groups.clone() })?;
+        let (operator, mark) = (self.folder.home().identity()?, self.folder.mark_of_backup(out)?);
+        let mut contents =
+            Contents { format: FORMAT, operator: operator.public(), date, signature: None, groups: groups.clone() };
+        contents.signature = Some(operator.sign(SIGNED, &contents.text()));
+        files::write_toml(&out.join(CONTENTS), &contents)?;
+        make_private_folder(files::folder_of(&mark))?;
+        files::write_durably(&mark, out.canonicalize()?.as_os_str().as_encoded_bytes())?;
         // The folder thus learns of holds that an older release placed.
         self.retention().await?.look().await.and(incomplete).map(|()| groups)
     }

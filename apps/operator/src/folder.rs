@@ -82,6 +82,6 @@ impl Folder {
 }
 
 /// The last is the spare.
-fn in_use(keys: &[PublicKey]) -> Option<&PublicKey> {
+pub(crate) fn in_use(keys: &[PublicKey]) -> Option<&PublicKey> {
     keys.iter().nth_back(1)
 }

@@ -71,7 +71,9 @@ impl Session {
         for register in answers.iter().filter_map(|(_, answer)| answer.as_ref().ok()?.held(GroupName::Directory)) {
             self.folder.keys_unless_outdated(&Legacy::of(register)?.key_changes)?;
         }
-        if let Some(ledger) = copy.and_then(|copy| alibi_directory::ledger_in(copy).ok()) {
+        if let Some(ledger) =
+            copy.and_then(|copy| alibi_directory::ledger_in(copy, &self.folder.backup_keys().ok()?).ok())
+        {
             self.folder.keys_unless_outdated(&ledger.done)?;
         }
         let own = Network::of(self.folder.home())?.log_keys;

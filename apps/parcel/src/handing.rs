@@ -1,7 +1,7 @@
 //! Handing the key of a parcel's cover to another holder. See [`alibi_protocol::mail::lock`].
 
 use std::cell::Cell;
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 
 use age::secrecy::ExposeSecret;
 use age::{DecryptError, Decryptor};
@@ -42,9 +42,7 @@ impl CoverKey {
     }
 
     pub fn seal_to(&self, holder: PublicKey) -> io::Result<Vec<u8>> {
-        let mut sealing = keys::sealing(&[holder], Vec::new())?;
-        sealing.write_all(&self.0)?;
-        sealing.finish()
+        keys::seal(&[holder], &self.0)
     }
 
     fn unseal(sealed: &[u8], holder: &Identity) -> Option<Self> {

@@ -57,14 +57,55 @@ fn a_first_backup_that_broke_off_goes_on_with_the_files_that_it_has() {
     let network = Network::start();
     network.join("ana");
     network.prove("ana", "harbour", "hello");
-    let [earlier, blocked] = ["0.parts", "0.runs"].map(|name| network.path("backup/log-0/files").join(name));
-    fs::create_dir_all(&blocked).unwrap();
-    network.run(&["admin", "backup", "backup"]).fails(1, "cannot back up log-0");
-    let had = fs::read(&earlier).unwrap();
-    fs::remove_dir(blocked).unwrap();
+    fs::write(network.path("fault"), "fail-after").unwrap();
+    let broken = network.command(&["admin", "backup", "backup"]).env("ALIBI_DISK_FAULTS", "fault").output().unwrap();
+    Ran::from(broken).fails(1, "cannot back up log-0");
+    let had = network.parts_of("backup/log-0", "");
     network.run(&["admin", "backup", "backup"]).ok();
-    assert_eq!(fs::read(earlier).unwrap()[..32], had[..32], "it was fetched again, under another key");
+    assert!(!had.is_empty() && had.iter().all(|part| part.exists()), "it was fetched again, under another key");
     network.open_backup("backup/log-0").verify().unwrap();
+}
+
+#[test]
+fn a_backup_that_was_changed_or_swapped_for_an_unsealed_copy_is_refused() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.prove("ana", "harbour", "hello");
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.copy(&network.path("backup"), "sound");
+    let replicas = network.stop("log");
+    let unsealed = network.home_of(&replicas[0]).join("data");
+    let contents = fs::read_to_string(network.path("backup/backup.toml")).unwrap();
+    let without = |field: &str| contents.lines().filter(|it| !it.starts_with(field)).collect::<Vec<_>>().join("\n");
+    let refuses = |contents: &str, swapped: Option<&str>, words: &str| {
+        fs::write(network.path("backup/backup.toml"), contents).unwrap();
+        if let Some(place) = swapped {
+            fs::remove_dir_all(network.path(place)).unwrap();
+            network.copy(&unsealed, place);
+        }
+        network.run(&["admin", "restore", "backup", "--group", "log-0"]).fails(2, words);
+    };
+    refuses(&without("date"), None, "backup.toml: is not as");
+    refuses(&contents, Some("backup/log-0"), "log-0: is not as");
+    refuses(&without("signature"), None, "you made a sealed backup here");
+    refuses("", Some("backup"), "you made a sealed backup here");
+    assert!(!network.run(&["admin", "restore", "sound", "--group", "log-0"]).ok().contains("earlier release"));
+}
+
+#[test]
+fn a_backup_opens_only_with_the_keys_that_were_in_use_when_it_was_last_made() {
+    let network = Network::start();
+    let in_use = || alibi_base::Home::new(network.home_of("log-7100")).signing_key().unwrap();
+    let opens = |backup: &str, key: &alibi_base::Identity| {
+        let open = |group| alibi_replica::Source::open(&network.path(backup).join(group), std::slice::from_ref(key));
+        ["log-0", "directory"].map(|group| open(group).and_then(|copy| copy.verify()).is_ok())
+    };
+    let retired = in_use();
+    ["earlier", "nightly"].iter().for_each(|backup| drop(network.run(&["admin", "backup", backup]).ok()));
+    network.run(&["admin", "change-keys"]).ok();
+    network.run(&["admin", "backup", "nightly"]).ok();
+    assert_eq!([opens("earlier", &retired), opens("nightly", &in_use())], [[true; 2]; 2]);
+    assert_eq!([opens("nightly", &retired), opens("earlier", &in_use())], [[false; 2]; 2]);
 }
 
 #[test]

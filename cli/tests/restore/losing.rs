@@ -16,6 +16,12 @@ impl Network {
         alibi_replica::Source::open(&self.path(shard), &[operator]).unwrap()
     }
 
+    /// What a group's backup has of the files whose names start so.
+    pub fn parts_of(&self, copy: &str, start: &str) -> Vec<std::path::PathBuf> {
+        let parts = self.path(copy).join("files").read_dir().unwrap().map(Result::unwrap);
+        parts.filter(|it| it.file_name().to_string_lossy().starts_with(start)).map(|it| it.path()).collect()
+    }
+
     /// Restarts all of the first shard's replicas on copies of a backup, which is what an old disk would hold.
     pub fn put_shard_on(&mut self, backup: &str) {
         for name in self.stop("log") {
@@ -282,9 +288,9 @@ fn a_damaged_copy_is_refused_before_the_shard_is_fenced() {
     let mut network = Network::start();
     network.join("ana");
     network.save_one_to_lose(|| ());
-    let path = network.path("backup/log-0/files/0.runs");
+    let path = network.parts_of("backup/log-0", "0.runs").remove(0);
     let mut bytes = fs::read(&path).unwrap();
-    bytes[0] ^= 1;
+    *bytes.last_mut().unwrap() ^= 1;
     fs::write(path, bytes).unwrap();
     let replicas = network.stop("log");
     assert_ne!(network.run(&["admin", "restore", "backup", "--group", "log-0"]).code, Some(0));

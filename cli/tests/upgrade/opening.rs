@@ -25,7 +25,7 @@ fn all_that_a_release_stored_opens_whole() {
         exports_verify(&network);
         nodes_start(&mut network);
         // Since 0.4, a segment has its snapshots from the start, and stays open through an upgrade.
-        if !network.path("backup/log-0/files/0.heads").exists() {
+        if !has_file(&network, "backup", "0.heads") {
             the_old_segment_gets_an_index(&network);
         }
         if read(&network, "harbour.bundle").starts_with("{\"bundle\":1,") {
@@ -179,10 +179,16 @@ fn listings_are_as_stored(network: &Network) {
     }
 }
 
+/// Whether a backup of the first shard has it, whole or in parts.
+fn has_file(network: &Network, backup: &str, name: &str) -> bool {
+    let mut files = network.path(backup).join("log-0/files").read_dir().unwrap();
+    files.any(|file| file.unwrap().file_name().to_string_lossy().starts_with(name))
+}
+
 fn the_old_segment_gets_an_index(network: &Network) {
     eventually("the index", || {
         network.run(&["admin", "backup", "indexed"]).ok();
-        fs::metadata(network.path("indexed/log-0/files/0.index"))
+        has_file(network, "indexed", "0.index").then_some(()).ok_or(())
     });
     log_holds(network, "all.jsonl");
     assert!(network.run(&["audit", "--home", "edna", "--story", "harbour"]).out.contains("2 Proved, 0 Unproved"));

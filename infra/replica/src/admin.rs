@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::{Identity, Peer, PublicKey};
+use alibi_base::{Peer, PublicKey};
 use alibi_rpc::{Call, Node};
 use futures_util::future::join_all;
 use openraft::LogIdOptionExt;
@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use crate::barring::Bar;
 use crate::changing::{Change, Changed, Edit};
 use crate::member::Member;
-use crate::store::cipher::Cipher;
+use crate::store::cipher::{Cipher, Holders, Seal, released};
 use crate::store::disk::Disk;
 use crate::store::manifest::{MAX_MANIFEST, Manifest};
 use crate::transfer::Copy;
@@ -166,18 +166,17 @@ impl Admin {
     /// If the folder holds an earlier backup, its blocks are checked, and only what is new or damaged is fetched. Nobody
     /// else may use the folder meanwhile.
     pub async fn backup(&self, folder: &Path) -> Result<u64, AdminError> {
-        self.backup_with(folder, &[], |_, _| Ok(Vec::new())).await
+        self.backup_with(folder, &Holders::default(), |_, _| Ok(Vec::new())).await
     }
 
     /// The same for a machine that moves files elsewhere. `take_over` is given its saved state and the files of the
     /// earlier backup, and may block. It backs up what was moved, and names those of the files that this has made needless.
     ///
-    /// It is encrypted for the `holders`, if there are any. One that was begun in the clear is then fetched anew, and
-    /// stays whole until that is done.
+    /// One that was not sealed to just the current `holders` is fetched anew under a new key, and stays whole until that is done.
     pub async fn backup_with(
         &self,
         folder: &Path,
-        holders: &[Identity],
+        holders: &Holders,
         take_over: impl Fn(&[u8], &crate::Files) -> std::io::Result<Vec<String>> + Clone + Send + 'static,
     ) -> Result<u64, AdminError> {
         let disk = Disk::open(folder)?;
@@ -190,13 +189,15 @@ impl Admin {
             return refused("has a damaged manifest, so it may hold what the group does not");
         }
         let (mut held, mut tries, mut removed) = (held.unwrap_or_default(), self.first.len().max(2), None);
-        let (first_key, old_cipher) = (folder.join("first-key"), Cipher::unseal(&mut held, holders)?);
-        let (cipher, reused) = if old_cipher.is_none() && !holders.is_empty() {
-            (Some(Cipher::kept_in(&first_key, holders, held.applied.is_some())?), Manifest::default())
-        } else {
-            (old_cipher, held.clone())
+        let (first_key, old_cipher) = (folder.join("first-key"), Cipher::unseal(&mut held, &holders.all)?);
+        let (seal, reused) = match old_cipher.and_then(|cipher| cipher.for_holders(&holders.current)) {
+            None if !holders.current.is_empty() => {
+                (Some(Seal::kept_in(&first_key, &holders.current)?), Manifest::default())
+            }
+            seal => (seal, held.clone()),
         };
-        let (old_disk, disk) = (Arc::new(disk.under(old_cipher)), Arc::new(Disk::as_it_is(folder).under(cipher)));
+        let old_disk = Arc::new(disk.under(old_cipher));
+        let disk = Arc::new(Disk::as_it_is(folder).under(seal.map(Cipher::Age)));
         disk.make_folders()?;
         let mut save = loop {
             let (from, save) = match self.group.call_any(&SaveNow, CHANGE_TIMEOUT).await {
@@ -228,11 +229,10 @@ impl Admin {
             }
         };
         let entries = save.applied.next_index();
-        cipher.iter().for_each(|cipher| cipher.seal(&mut save, holders));
+        seal.map(|seal| seal.close(&mut save, &holders.current)).transpose()?;
         blocking(move || save.write(&disk).and_then(|()| save.sweep(&disk))).await?;
-        if cipher.is_some_and(|cipher| cipher.is_apart) {
-            let in_the_clear = Disk::as_it_is(folder);
-            blocking(move || Manifest::default().sweep(&in_the_clear)).await?;
+        if let Some(apart) = Some(folder.join(released::APART)).filter(|it| it.exists()) {
+            blocking(move || std::fs::remove_dir_all(apart)).await?;
         }
         // The manifest has the key now, for today's holders.
         if first_key.try_exists()? {

@@ -12,6 +12,7 @@ use serde::Serialize;
 
 use crate::raft::{self, Entry, LEAP, LogId, Members};
 use crate::store::blocks;
+use crate::store::cipher::Cipher;
 use crate::store::disk::Disk;
 use crate::store::manifest::{Manifest, RULES};
 use crate::store::segments::Segments;
@@ -79,6 +80,8 @@ pub struct Examined {
     pub entries: u64,
     /// Whether entries may be missing after a torn or damaged one.
     pub is_damaged: bool,
+    /// Whether it is sealed so that nobody without a key to it can change it.
+    pub is_authenticated: bool,
     /// When it was last saved, by the date of the machine that wrote or copied it.
     pub written: SystemTime,
     pub(crate) saved: u64,
@@ -94,6 +97,7 @@ pub fn examine(source: &Path) -> io::Result<Examined> {
         term: tail.term(),
         entries: tail.last().next_index(),
         is_damaged: tail.is_damaged,
+        is_authenticated: Cipher::is_authenticated(&save),
         written: disk.manifest().metadata()?.modified()?,
         saved: save.applied.next_index(),
         stored_bytes: save.files.values().map(|extent| blocks::stored_len(extent.len)).sum(),

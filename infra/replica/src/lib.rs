@@ -60,6 +60,7 @@ pub use process::runtime;
 pub use replica::Replica;
 pub use source::{Doubt, Source};
 pub use status::Status;
+pub use store::cipher::Holders;
 pub use store::files::Files;
 pub use watching::TENURE;
 

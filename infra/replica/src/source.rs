@@ -17,6 +17,7 @@ use crate::store::blocks;
 use crate::store::cipher::Cipher;
 use crate::store::disk::{self, Disk};
 use crate::store::manifest::Manifest;
+use crate::store::record::Unreadable;
 use crate::store::suffix::Suffix;
 use crate::store::wal::Wal;
 use crate::{Epoch, Machine};
@@ -49,7 +50,12 @@ impl Source {
     /// It may be encrypted for any one of these holders.
     pub fn open(folder: &Path, holders: &[Identity]) -> io::Result<Self> {
         let mut source = Self::unopened(folder)?;
-        let disk = Disk::as_it_is(folder).under(Cipher::unseal(&mut source.save, holders)?);
+        let cipher = Cipher::unseal(&mut source.save, holders).map_err(|why| Unreadable::at(folder, why))?;
+        // No backup has a log, and no seal would cover one.
+        if cipher.is_some() && source.tail.range(..).next().is_some() {
+            return Err(Unreadable::at(folder, io::Error::other("somebody has added commands to this backup")));
+        }
+        let disk = Disk::as_it_is(folder).under(cipher);
         Ok(Self { disk: disk.into(), ..source })
     }
 

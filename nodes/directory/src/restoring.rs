@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
-use alibi_base::{Peer, PublicKey};
+use alibi_base::{Identity, Peer, PublicKey};
 use alibi_records::roster::Member;
 use alibi_records::snapshot::SnapshotId;
 use alibi_records::witness::Held;
@@ -63,13 +63,13 @@ impl Seen {
 }
 
 /// The orders that a backup of the directory, or a stopped replica's folder, knows of.
-pub fn ledger_in(source: &Path) -> io::Result<Ledger> {
-    Ok(alibi_replica::replay::<State>(source, &())?.ledger)
+pub fn ledger_in(source: &Path, keys: &[Identity]) -> io::Result<Ledger> {
+    Ok(Source::open(source, keys)?.replay::<State>(&())?.ledger)
 }
 
 /// The same copy's view.
-pub fn view_in(source: &Path) -> io::Result<View> {
-    Ok(alibi_replica::replay::<State>(source, &())?.view)
+pub fn view_in(source: &Path, keys: &[Identity]) -> io::Result<View> {
+    Ok(Source::open(source, keys)?.replay::<State>(&())?.view)
 }
 
 /// A restore of the directory. Give every replica the same.
@@ -87,9 +87,9 @@ pub struct Restoring<'a> {
 }
 
 impl<'a> Restoring<'a> {
-    /// From a backup, or a stopped replica's folder.
-    pub fn new(source: &Path, seen: &'a Seen, register: &Held) -> io::Result<Self> {
-        let (mut source, mut dropped_orders) = (Source::read(source)?, 0);
+    /// From a backup that one of these keys opens, or a stopped replica's folder.
+    pub fn new(source: &Path, keys: &[Identity], seen: &'a Seen, register: &Held) -> io::Result<Self> {
+        let (mut source, mut dropped_orders) = (Source::open(source, keys)?, 0);
         let head = source.last_value(register).and_then(|value| Head::decode(&value.head).ok());
         let has_seen_all = head.and_then(|(head, _)| head.last_order).is_some_and(|last| seen.orders.contains(&last));
         if has_seen_all {

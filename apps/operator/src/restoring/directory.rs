@@ -37,7 +37,7 @@ impl Folder {
     ) -> anyhow::Result<Vec<String>> {
         let (seen, legacy) = (&self.seen()?, legacy_in(register)?);
         self.keys_unless_outdated(&legacy.key_changes)?;
-        let restoring = Restoring::new(source, seen, register.unwrap_or(&Held::default()))?;
+        let restoring = Restoring::new(source, &self.backup_keys()?, seen, register.unwrap_or(&Held::default()))?;
         ensure!(asked.give_up_orders || !restoring.lacks_orders(), BadInput::new(LACKS_ORDERS));
 
         let unlisted = seen.members.iter().filter(|member| seen.unlisted.contains(&member.key));

@@ -75,6 +75,7 @@ impl Session {
         let registers = self.registers().await?.groups();
         let is_current = self.learn_of_voters(&registers).await?;
         let (groups, (mut copies, is_backup)) = (self.folder.groups()?, self.folder.copies_in(asked, &registers)?);
+        self.folder.check_seal(&asked.source)?.into_iter().for_each(&tell);
         for name in &asked.groups {
             let is_known = copies.iter().any(|copy| copy.group.to_string() == *name);
             ensure!(is_known, files::blame(&asked.source, format!("holds no such group as {name:?}")));
@@ -287,7 +288,9 @@ impl Folder {
         directory: Option<&Path>,
         registers: &BTreeMap<GroupName, Held>,
     ) -> anyhow::Result<()> {
-        let (view, seen) = (directory.map(alibi_directory::view_in).transpose()?, self.orders()?.directory.position);
+        let keys = self.backup_keys()?;
+        let (view, seen) =
+            (directory.map(|it| alibi_directory::view_in(it, &keys)).transpose()?, self.orders()?.directory.position);
         for Copy { group, .. } in copies.iter().filter(|copy| copy.group.shard.is_some()) {
             let is_old = match &view {
                 Some(view) => view.position > seen && group.members.iter().any(|it| !view.roster.is_node(&it.key)),
@@ -357,7 +360,7 @@ impl Folder {
                 }
             } else {
                 let seen = self.seen()?;
-                let directory = alibi_directory::Restoring::new(copy, &seen, moved)?;
+                let directory = alibi_directory::Restoring::new(copy, &self.backup_keys()?, &seen, moved)?;
                 for home in &own {
                     directory.fill(&fresh(home), &group.members, moved.epoch, start).await?;
                 }

@@ -41,7 +41,7 @@ pub fn extend_crc(crc: u32, data: &[u8]) -> u32 {
 }
 
 /// The bytes on disk that hold a file's first `len` bytes of data.
-pub fn stored_len(len: u64) -> u64 {
+pub const fn stored_len(len: u64) -> u64 {
     len + CRC * len.div_ceil(DATA)
 }
 

@@ -1,181 +1,211 @@
-//! Encrypting a backup.
+//! Sealing a backup, with age.
 //!
-//! A file is encrypted as a disk is: each sector alone, by AES-CBC from a secret IV that its place gives. That has no key
-//! stream, so two texts at one place, as after a restore, show only where they begin to differ. Every byte stays where a
-//! replica has it. A file's last AES block is padded, and when the file grows, its old bytes read the same from the old
-//! block and from the new.
+//! Each chunk of a file is an age file of its own, a *part*, so a backup grows and is mended by replacing whole parts. The
+//! save is sealed whole, with the backup's random key, to each *holder*: a secret key of the network's.
 //!
-//! The machine's blob is sealed whole. The backup's random key lies beside that, once for each *holder*: a secret key of
-//! the network's, any one of which opens it.
+//! age shows who wrote a file only if its recipient is secret. So every recipient here is worked out from a secret:
+//! a holder's own, or the backup's key and the part's place.
 
-use std::io;
-use std::ops::Range;
-use std::path::Path;
+pub mod released;
 
-use alibi_base::{Hash, Identity, codec};
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use aws_lc_rs::cipher::{
-    AES_256, DecryptingKey, DecryptionContext, EncryptingKey, EncryptionContext, UnboundCipherKey,
-};
+use std::fs::File;
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::path::{Path, PathBuf};
+
+use age::Decryptor;
+use alibi_base::{Hash, Identity, codec, files};
 use serde::{Deserialize, Serialize};
 
-use super::blocks::BLOCK as SECTOR;
+use super::blocks::{self, CHUNK};
 use super::manifest::Manifest;
 
 /// Starts a sealed blob. An earlier release takes it for a format that it cannot read.
-const SEALED: &[u8] = b"\x7fsealed 2";
-const AES_BLOCK: u64 = 16;
+const MARK: &[u8] = b"\x7fsealed 3";
+const PART: u64 = blocks::stored_len(CHUNK);
+const CLOSED: &str =
+    "the backup is damaged, or this folder has neither the operator's key nor the log's key of its time";
 
-#[derive(Clone, Copy)]
-pub struct Cipher {
-    key: Hash,
-    /// Whether the backup was begun in the clear. Its encrypted files then have a folder of their own.
-    pub is_apart: bool,
+/// The keys to a backup.
+#[derive(Clone, Default)]
+pub struct Holders {
+    /// Those that it is sealed to. With none it stays in the clear.
+    pub current: Vec<Identity>,
+    /// Those that may open the backup which it replaces.
+    pub all: Vec<Identity>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Sealed {
-    nonce: [u8; 12],
-    keys: Vec<Hash>,
-    is_apart: bool,
-    blob: Vec<u8>,
+#[derive(Clone, Copy)]
+pub enum Cipher {
+    Age(Seal),
+    Released(released::Cipher),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Seal {
+    key: Hash,
+    /// Of those who know the key.
+    holders: Hash,
 }
 
 impl Cipher {
-    fn random(is_apart: bool) -> Self {
-        Self { key: Hash(rand::random()), is_apart }
-    }
-
-    /// The key of a backup that has no manifest yet. It waits in a file, sealed in an empty save, so that a run which broke
-    /// off can go on. If that cannot be opened, a new key costs only the copying.
-    pub fn kept_in(path: &Path, holders: &[Identity], is_apart: bool) -> io::Result<Self> {
-        if let Ok(Some(mut kept)) = Manifest::read(path)
-            && let Ok(Some(cipher)) = Self::unseal(&mut kept, holders)
-        {
-            return Ok(Self { is_apart, ..cipher });
-        }
-        let (cipher, mut empty) = (Self::random(is_apart), Manifest::default());
-        cipher.seal(&mut empty, holders);
-        alibi_base::files::write_durably(path, &empty.encode()).map(|()| cipher)
-    }
-
-    /// The encrypted bytes that it takes to read a range of a file.
-    pub fn covering(range: Range<u64>) -> Range<u64> {
-        range.start / SECTOR * SECTOR..range.end.next_multiple_of(AES_BLOCK)
-    }
-
-    /// Pads and encrypts bytes that reach from the start of a sector to the end of one, or of their file.
-    pub fn encrypt(self, file: &Path, offset: u64, bytes: &mut Vec<u8>) {
-        bytes.resize(bytes.len().next_multiple_of(AES_BLOCK as usize), 0);
-        let key = EncryptingKey::cbc(self.file_key()).expect("it is an AES key");
-        for (sector, iv) in bytes.chunks_mut(SECTOR as usize).zip(self.ivs(file, offset)) {
-            key.less_safe_encrypt(sector, EncryptionContext::Iv128(iv.into())).expect("it is padded");
-        }
-    }
-
-    /// For the bytes of a range that [`Self::covering`] gave.
-    pub fn decrypt(self, file: &Path, offset: u64, bytes: &mut [u8]) {
-        let key = DecryptingKey::cbc(self.file_key()).expect("it is an AES key");
-        for (sector, iv) in bytes.chunks_mut(SECTOR as usize).zip(self.ivs(file, offset)) {
-            key.decrypt(sector, DecryptionContext::Iv128(iv.into())).expect("it has whole blocks");
-        }
-    }
-
-    fn file_key(self) -> UnboundCipherKey {
-        let key = UnboundCipherKey::new(&AES_256, &Hash::of("alibi backup files", &self.key).0);
-        key.expect("a hash is as long as a key")
-    }
-
-    /// Those of a file's sectors from this offset on.
-    fn ivs(self, file: &Path, offset: u64) -> impl Iterator<Item = [u8; AES_BLOCK as usize]> {
-        assert!(offset.is_multiple_of(SECTOR), "{offset} is within a sector");
-        let name = file.file_name().unwrap_or_default().as_encoded_bytes();
-        let hashes = (offset / SECTOR..).map(move |sector| Hash::of("alibi backup sector", &(self.key, name, sector)));
-        hashes.map(|hash| *hash.0.first_chunk().expect("a hash is longer"))
-    }
-
-    pub fn seal(self, save: &mut Manifest, holders: &[Identity]) {
-        let (nonce, mut blob) = (rand::random(), codec::encode(&save.blob));
-        let sealed =
-            self.blob_key().seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut blob);
-        sealed.expect("a blob is far under 64 GiB");
-        let keys = holders.iter().map(|holder| masked(self.key, holder, nonce)).collect();
-        let sealed = Sealed { nonce, keys, is_apart: self.is_apart, blob };
-        save.blob = Some([SEALED, &codec::encode(&sealed)].concat().into());
+    pub fn is_authenticated(save: &Manifest) -> bool {
+        save.blob.as_ref().is_some_and(|blob| blob.starts_with(MARK))
     }
 
     /// Gives a save its own blob again. `None` if that was not sealed.
     pub fn unseal(save: &mut Manifest, holders: &[Identity]) -> io::Result<Option<Self>> {
-        let Some(sealed) = save.blob.as_deref().and_then(|blob| blob.strip_prefix(SEALED)) else { return Ok(None) };
-        let Sealed { nonce, keys, is_apart, blob } = codec::decode(sealed).map_err(io::Error::other)?;
-        let open = |cipher: Self| {
-            let mut blob = blob.clone();
-            let plain = cipher.blob_key().open_in_place(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut blob);
-            Some((cipher, codec::decode(plain.ok()?).ok()?))
+        let blob = save.blob.clone().unwrap_or_default();
+        let opened = if let Some(sealed) = blob.strip_prefix(MARK) {
+            let is_same = |inner: &Manifest| *save == Manifest { blob: save.blob.clone(), ..inner.clone() };
+            Seal::open(sealed, holders)
+                .filter(|(_, inner)| is_same(inner))
+                .map(|(it, inner)| (Self::Age(it), inner.blob))
+        } else if let Some(sealed) = blob.strip_prefix(released::MARK) {
+            released::Cipher::unseal(sealed, holders).map(|(it, blob)| (Self::Released(it), blob))
+        } else {
+            return Ok(None);
         };
-        let keys = holders.iter().flat_map(|holder| keys.iter().map(|key| masked(*key, holder, nonce)));
-        let mut ciphers = keys.map(|key| Self { key, is_apart });
-        let why = "the backup is encrypted, and this folder has neither the operator's key nor a log key of that time";
-        let (cipher, blob) = ciphers.find_map(open).ok_or_else(|| io::Error::other(why))?;
+        let (cipher, blob) = opened.ok_or_else(|| io::Error::other(CLOSED))?;
         save.blob = blob;
         Ok(Some(cipher))
     }
 
-    fn blob_key(self) -> LessSafeKey {
-        let key = UnboundKey::new(&AES_256_GCM, &Hash::of("alibi backup blob", &self.key).0);
-        LessSafeKey::new(key.expect("a hash is as long as a key"))
+    /// The seal with which a backup may go on: one whose key only these holders know.
+    pub fn for_holders(self, holders: &[Identity]) -> Option<Seal> {
+        if let Self::Age(seal) = self { Some(seal).filter(|it| it.holders == fingerprint(holders)) } else { None }
     }
 }
 
-/// Doing it twice gives the key again.
-fn masked(key: Hash, holder: &Identity, nonce: [u8; 12]) -> Hash {
-    let mask = Hash::of("alibi backup key", &(holder.seed(), nonce));
-    Hash(std::array::from_fn(|place| key.0[place] ^ mask.0[place]))
+impl Seal {
+    /// That of a backup which has no manifest with it yet. It waits in a file, sealed in an empty save, so that a run which
+    /// broke off can go on. If that cannot be opened, a new key costs only the copying.
+    pub fn kept_in(path: &Path, holders: &[Identity]) -> io::Result<Self> {
+        let kept = Manifest::read(path).ok().flatten().and_then(|mut kept| Cipher::unseal(&mut kept, holders).ok()?);
+        if let Some(seal) = kept.and_then(|cipher| cipher.for_holders(holders)) {
+            return Ok(seal);
+        }
+        let (seal, mut empty) =
+            (Self { key: Hash(rand::random()), holders: fingerprint(holders) }, Manifest::default());
+        seal.close(&mut empty, holders)?;
+        files::write_durably(path, &empty.encode()).map(|()| seal)
+    }
+
+    /// The rest of the save stays readable, but can no longer be changed unnoticed.
+    pub fn close(self, save: &mut Manifest, holders: &[Identity]) -> io::Result<()> {
+        let recipients = Vec::from_iter(holders.iter().map(|holder| recipient(holder).public()));
+        let sealed = alibi_seal::seal(&recipients, &codec::encode(&(self, save.encode())))?;
+        save.blob = Some([MARK, &sealed].concat().into());
+        Ok(())
+    }
+
+    fn open(sealed: &[u8], holders: &[Identity]) -> Option<(Self, Manifest)> {
+        let opened =
+            holders.iter().find_map(|holder| age::decrypt(&alibi_seal::secret(&recipient(holder)), sealed).ok())?;
+        let (seal, save): (Self, Vec<u8>) = codec::decode(&opened).ok()?;
+        Some((seal, Manifest::decode(&save)?))
+    }
+
+    pub fn read(self, file: &Path, mut offset: u64, mut bytes: &mut [u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            let ((path, key), within) = (self.part(file, offset), offset % PART);
+            let (here, rest) = bytes.split_at_mut(bytes.len().min((PART - within) as usize));
+            let sealed = Decryptor::new_buffered(BufReader::new(File::open(path)?));
+            let opened = sealed.and_then(|it| it.decrypt([&alibi_seal::secret(&key) as _].into_iter()));
+            let mut part = opened.map_err(io::Error::other)?;
+            part.seek(SeekFrom::Start(within))?;
+            part.read_exact(here)?;
+            (offset, bytes) = (offset + here.len() as u64, rest);
+        }
+        Ok(())
+    }
+
+    /// Durably replaces the part that starts at this offset.
+    pub fn write(self, file: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        assert!(offset.is_multiple_of(PART) && bytes.len() as u64 <= PART, "{offset} starts no chunk");
+        let (path, key) = self.part(file, offset);
+        files::write_durably(&path, &alibi_seal::seal(&[key.public()], bytes)?)
+    }
+
+    /// The machine's file of which this names a part.
+    pub fn file_of(self, part: &str) -> Option<&str> {
+        Some(part.strip_suffix(&self.ending())?.rsplit_once('.')?.0)
+    }
+
+    fn part(self, file: &Path, offset: u64) -> (PathBuf, Identity) {
+        let (name, number) = (file.file_name().unwrap_or_default().to_string_lossy(), offset / PART);
+        let key = Identity::from_seed(Hash::of("alibi backup's part 1", &(self.key, &name, number)).0);
+        (file.with_file_name(format!("{name}.{number}{}", self.ending())), key)
+    }
+
+    /// So the parts under a new key replace none that the last manifest needs.
+    fn ending(self) -> String {
+        format!(".{:.8}.age", Hash::of("alibi backup's name 1", &self.key))
+    }
+}
+
+fn recipient(holder: &Identity) -> Identity {
+    Identity::from_seed(Hash::of("alibi backup's holder 1", &holder.seed()).0)
+}
+
+fn fingerprint(holders: &[Identity]) -> Hash {
+    Hash::of("alibi backup's holders 1", &Vec::from_iter(holders.iter().map(Identity::public)))
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
     use std::fs;
 
     use tempfile::tempdir;
 
     use super::*;
-    use crate::store::disk::Disk;
 
     #[test]
-    fn any_one_holder_and_nobody_else_opens_a_save_and_any_range_of_its_files() {
-        let (holders, cipher) = ([(); 3].map(|()| Identity::generate()), Cipher::random(false));
-        let plain = Manifest { blob: Some("harbour".into()), ..Manifest::default() };
-        let (mut sealed, folder, moved) = (plain.clone(), tempdir().unwrap(), tempdir().unwrap());
-        let (file, text) = (moved.path().join("0.runs"), Vec::from_iter((0..=250).cycle().take(9001)));
-        cipher.seal(&mut sealed, &holders[1..]);
-        disk(folder.path(), cipher).write_stored(&folder.path().join("0.runs"), 0, text.clone()).unwrap();
-        fs::rename(folder.path().join("0.runs"), &file).unwrap();
+    fn any_one_holder_and_nobody_else_opens_a_save_and_none_of_it_can_be_changed() {
+        let (holders, folder) = ([(); 3].map(|()| Identity::generate()), tempdir().unwrap());
+        let seal = Seal::kept_in(&folder.path().join("key"), &holders[1..]).unwrap();
+        let plain = Manifest { blob: Some("harbour".into()), rules: 1, ..Manifest::default() };
+        let mut sealed = plain.clone();
+        seal.close(&mut sealed, &holders[1..]).unwrap();
         assert!(Cipher::unseal(&mut sealed.clone(), &holders[..1]).is_err());
-        assert!(fs::read(&file).unwrap().windows(8).all(|bytes| bytes != &text[..8]), "the file is in the clear");
-        for (holder, range) in holders[1..].chunks(1).zip([16..90, 4133..9001]) {
-            let (mut save, mut part) = (sealed.clone(), vec![0; range.len()]);
+        for holder in holders[1..].chunks(1) {
+            let mut save = sealed.clone();
             let cipher = Cipher::unseal(&mut save, holder).unwrap().unwrap();
-            disk(moved.path(), cipher).read_stored(&file, range.start as u64, &mut part).unwrap();
-            assert!(save == plain && part == text[range]);
+            assert!(
+                save == plain && cipher.for_holders(&holders[1..]).is_some() && cipher.for_holders(holder).is_none()
+            );
         }
+        assert!(Cipher::unseal(&mut Manifest { rules: 2, ..sealed }, &holders).is_err());
+
+        let to_public_key = alibi_seal::seal(&[holders[1].public()], &codec::encode(&(seal, plain.encode()))).unwrap();
+        let mut forged = Manifest { blob: Some([MARK, &to_public_key].concat().into()), ..plain };
+        assert!(Cipher::unseal(&mut forged, &holders).is_err());
     }
 
     #[test]
-    fn one_text_shows_nothing_of_another_that_was_written_at_its_place() {
-        let (folder, cipher) = (tempdir().unwrap(), Cipher::random(false));
-        let file = folder.path().join("0.runs");
-        let [first, second] = [0, 7].map(|byte| {
-            disk(folder.path(), cipher).write_stored(&file, 0, [vec![0; 100], vec![byte; 9000]].concat()).unwrap();
-            fs::read(&file).unwrap()
-        });
-        let difference = Vec::from_iter(first.iter().zip(second).map(|(first, second)| first ^ second));
-        assert!(difference.windows(8).all(|bytes| bytes != [7; 8]));
-        assert_eq!(BTreeSet::from_iter(first.chunks(16)).len(), first.len().div_ceil(16), "a block repeats");
-    }
+    fn any_range_reads_back_and_a_part_that_is_changed_cut_or_moved_does_not() {
+        let folder = tempdir().unwrap();
+        let seal = Seal::kept_in(&folder.path().join("key"), &[Identity::generate()]).unwrap();
+        let (file, text) = (folder.path().join("0.runs"), Vec::from_iter((0..=250).cycle().take(PART as usize + 9001)));
+        (0..).zip(text.chunks(PART as usize)).for_each(|(at, part)| seal.write(&file, at * PART, part).unwrap());
+        let read = |file: &Path, offset: u64, len: usize| {
+            let mut bytes = vec![0; len];
+            seal.read(file, offset, &mut bytes).ok().map(|()| assert!(bytes == text[offset as usize..][..len]))
+        };
+        assert!([(16, 90), (PART - 70_000, 79_001), (PART, 1)].iter().all(|&(at, len)| read(&file, at, len).is_some()));
+        assert_eq!(read(&file, PART, 9002), None);
 
-    fn disk(folder: &Path, cipher: Cipher) -> Disk {
-        Disk::as_it_is(folder).under(Some(cipher))
+        let [first, last] = [0, PART].map(|offset| seal.part(&file, offset).0);
+        assert_eq!(seal.file_of(last.file_name().unwrap().to_str().unwrap()), Some("0.runs"));
+        let sound = fs::read(&last).unwrap();
+        assert!(sound.windows(8).all(|bytes| bytes != &text[..8]), "the file is in the clear");
+        let mut changed = sound.clone();
+        changed[4000] ^= 1;
+        for unsound in [&changed, &sound[..sound.len() - 1], &fs::read(first).unwrap()] {
+            fs::write(&last, unsound).unwrap();
+            assert_eq!(read(&file, PART, 1), None);
+        }
+        let other = folder.path().join("1.runs");
+        fs::write(seal.part(&other, PART).0, sound).unwrap();
+        assert_eq!(read(&other, PART, 1), None);
     }
 }

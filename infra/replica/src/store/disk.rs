@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::blocks;
-use super::cipher::Cipher;
+use super::cipher::{Cipher, released};
 use super::watchdog::Watchdog;
 use crate::Unavailable;
 
@@ -141,7 +141,13 @@ impl Disk {
     }
 
     pub fn files(&self) -> PathBuf {
-        self.folder.join(if self.cipher.is_some_and(|cipher| cipher.is_apart) { "encrypted" } else { "files" })
+        let is_apart = matches!(self.cipher, Some(Cipher::Released(cipher)) if cipher.is_apart);
+        self.folder.join(if is_apart { released::APART } else { "files" })
+    }
+
+    /// The machine's file that an entry of that folder holds, or holds a part of.
+    pub fn file_of<'a>(&self, entry: &'a str) -> Option<&'a str> {
+        if let Some(Cipher::Age(seal)) = self.cipher { seal.file_of(entry) } else { Some(entry) }
     }
 
     pub fn wal(&self) -> PathBuf {
@@ -233,24 +239,24 @@ impl Disk {
         if bytes.is_empty() {
             return Ok(());
         }
-        let file = File::open(path)?;
-        let Some(cipher) = self.cipher else { return file.read_exact_at(bytes, offset) };
-        let place = Cipher::covering(offset..offset + bytes.len() as u64);
-        let mut all = vec![0; (place.end - place.start) as usize];
-        file.read_exact_at(&mut all, place.start)?;
-        cipher.decrypt(path, place.start, &mut all);
-        bytes.copy_from_slice(&all[(offset - place.start) as usize..][..bytes.len()]);
-        Ok(())
+        match self.cipher {
+            None => File::open(path)?.read_exact_at(bytes, offset),
+            Some(Cipher::Age(seal)) => seal.read(path, offset, bytes),
+            Some(Cipher::Released(cipher)) => cipher.read(path, offset, bytes),
+        }
     }
 
-    /// Durably puts whole blocks where [`Self::read_stored`] finds them.
+    /// Durably puts whole blocks where [`Self::read_stored`] finds them. For a backup they are one chunk's.
     pub fn write_stored(&self, path: &Path, offset: u64, mut bytes: Vec<u8>) -> io::Result<()> {
-        if let Some(cipher) = self.cipher {
-            // That is encrypted with the rest of its block, by whoever writes it.
-            blocks::cut_next_crc(&mut bytes);
-            cipher.encrypt(path, offset, &mut bytes);
+        match self.cipher {
+            None => self.write_at(path, offset, &bytes),
+            Some(Cipher::Age(seal)) => {
+                // That is sealed with the next chunk.
+                blocks::cut_next_crc(&mut bytes);
+                self.persist(|| seal.write(path, offset, &bytes))
+            }
+            Some(Cipher::Released(_)) => Err(io::ErrorKind::ReadOnlyFilesystem.into()),
         }
-        self.write_at(path, offset, &bytes)
     }
 
     /// Durably puts bytes at an offset of a file, making it if need be.

@@ -42,15 +42,21 @@ pub struct Manifest {
 impl Manifest {
     /// `None` if the file is missing or damaged.
     pub fn read(path: &Path) -> io::Result<Option<Self>> {
-        let decode = |version, bytes: &[u8]| match version {
-            1 => released::decode(bytes),
-            _ => codec::decode(bytes),
-        };
-        match record::read_up_to(VERSION, path, decode) {
+        match record::read_up_to(VERSION, path, Self::of_version) {
             Ok((mut records, _)) => Ok(records.pop()),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error),
         }
+    }
+
+    /// Takes what [`Self::encode`] gave, in this release or an earlier one.
+    pub(super) fn decode(mut bytes: &[u8]) -> Option<Self> {
+        let version = checksummed::take_version(&mut bytes).filter(|it| (1..=VERSION).contains(it))?;
+        Self::of_version(version, checksummed::take(&mut bytes)?).ok()
+    }
+
+    fn of_version(version: u32, bytes: &[u8]) -> Result<Self, codec::Malformed> {
+        if version == 1 { released::decode(bytes) } else { codec::decode(bytes) }
     }
 
     /// `None` for an empty disk.
@@ -90,7 +96,8 @@ impl Manifest {
         let mut has_removed = false;
         for file in std::fs::read_dir(disk.files())? {
             let file = file?;
-            if !file.file_name().to_str().is_some_and(|name| self.files.contains_key(name)) {
+            let name = file.file_name();
+            if !name.to_str().and_then(|name| disk.file_of(name)).is_some_and(|name| self.files.contains_key(name)) {
                 std::fs::remove_file(file.path())?;
                 has_removed = true;
             }

@@ -1,7 +1,10 @@
 //! Changing members, forcing a group up, and backups.
 
+use std::collections::BTreeSet;
+use std::process::Command;
+
 use alibi_base::Identity;
-use alibi_replica::{AdminError, Epoch, Phase, Source, create, examine, restore, status};
+use alibi_replica::{AdminError, Epoch, Files, Holders, Phase, Source, create, examine, restore, status};
 use alibi_rpc::{Error, Node};
 
 use crate::cluster::{Cluster, PATIENCE, corrupt};
@@ -126,25 +129,45 @@ async fn a_backup_is_extended_mended_and_restored_on_new_hosts() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_backup_that_was_begun_in_the_clear_stays_whole_until_it_is_encrypted_and_is_then_extended_and_mended() {
+async fn a_backup_stays_whole_until_it_is_sealed_for_its_present_holders_alone_and_is_then_extended_and_mended() {
     let (cluster, history) = filled().await;
-    let (admin, backup, holders) = (cluster.admin(), cluster.path("backup"), [Identity::generate()]);
-    let encrypt = || admin.backup_with(&backup, &holders, |_, _| Ok(Vec::new()));
+    let (admin, backup, keys) = (cluster.admin(), cluster.path("backup"), [(); 2].map(|()| Identity::generate()));
+    let opens = |key: &[Identity]| Source::open(&backup, key).and_then(|source| source.verify()).is_ok();
+    let parts = || BTreeSet::from_iter(backup.join("files").read_dir().unwrap().map(|it| it.unwrap().path()));
     admin.backup(&backup).await.unwrap();
-    let file = backup.join("encrypted/rows-0");
-    std::fs::create_dir_all(&file).unwrap();
-    assert!(encrypt().await.is_err(), "nothing was to be encrypted");
-    Source::read(&backup).unwrap().verify().unwrap();
-
-    std::fs::remove_dir(&file).unwrap();
-    for place in [0.0, 0.5, 0.99] {
-        history.fill(&cluster.group(), 3, 7).await;
-        encrypt().await.unwrap();
-        assert_eq!(backup.join("files").read_dir().unwrap().count(), 0);
-        Source::open(&backup, &holders).unwrap().verify().unwrap();
-        corrupt(&file, place);
-        assert!(Source::open(&backup, &holders).unwrap().verify().is_err());
+    for (retired, key) in [(&[][..], &keys[..1]), (&keys[..1], &keys[1..])] {
+        let (manifest, before) = (std::fs::read(backup.join("manifest")).unwrap(), parts());
+        let refuse = |_: &[u8], _: &Files| Err(std::io::Error::other("cut short"));
+        let holders = Holders { current: key.to_vec(), all: keys.to_vec() };
+        let seal = async |folder| admin.backup_with(folder, &holders, |_, _| Ok(Vec::new())).await;
+        admin.backup_with(&backup, &holders, refuse).await.unwrap_err();
+        // A copy goes on under the same new key, and so shows which part to block.
+        let copy = cluster.path(&format!("copy-{}", retired.len()));
+        assert!(Command::new("cp").arg("-r").args([&backup, &copy]).status().unwrap().success());
+        seal(&copy).await.unwrap();
+        let last = copy.join("files").read_dir().unwrap().map(|it| it.unwrap().file_name()).max().unwrap();
+        std::fs::create_dir(backup.join("files").join(&last)).unwrap();
+        assert!(seal(&backup).await.is_err() && opens(retired));
+        std::fs::remove_dir(backup.join("files").join(last)).unwrap();
+        for place in [0.0, 0.5, 0.99] {
+            history.fill(&cluster.group(), 3, 7).await;
+            seal(&backup).await.unwrap();
+            assert!(opens(key) && !opens(retired) && parts().is_disjoint(&before));
+            corrupt(parts().first().unwrap(), place);
+            assert!(!opens(key));
+        }
+        seal(&backup).await.unwrap();
+        // The key of the earlier backup opens no part of this one.
+        let sealed = std::fs::read(backup.join("manifest")).unwrap();
+        std::fs::write(backup.join("manifest"), manifest).unwrap();
+        assert!(!opens(&keys));
+        std::fs::write(backup.join("manifest"), sealed).unwrap();
     }
+    history.fill(&cluster.group(), 1, 1).await;
+    for log in cluster.data(cluster.settle(0..3).await).join("wal").read_dir().unwrap().map(Result::unwrap) {
+        std::fs::copy(log.path(), backup.join("wal").join(log.file_name())).unwrap();
+    }
+    assert!(Source::open(&backup, &keys).is_err(), "a replica's log is taken for the backup's");
 }
 
 /// A failed sync leaves them so: sound to read, and under no manifest. Only a write has the system try again.

@@ -15,7 +15,7 @@ fn a_joining_that_no_longer_fits_in_the_head_is_owed_as_an_order_is() {
     let lacks = |joinings: &Joinings, joined: &[u64]| {
         let seen = &Seen { joinings: joined.into(), ..Seen::default() };
         let legacy = Legacy { joinings: joinings.clone(), ..Legacy::default() };
-        Restoring { legacy, ..Restoring::new(source, seen, &Held::default()).unwrap() }.lacks_orders()
+        Restoring { legacy, ..Restoring::new(source, &[], seen, &Held::default()).unwrap() }.lacks_orders()
     };
     let (mut joinings, other) = (Joinings::default(), PublicKey([2; 32]));
     joinings.note(&first, &first);
@@ -33,7 +33,7 @@ async fn an_order_that_is_given_up_is_still_owed_from_the_first_entry_on() {
     alibi_replica::create(source, &replicas).unwrap();
     let legacy = Legacy { last_order: Some(7), ..Legacy::default() };
     let seen = Seen::default();
-    let restoring = Restoring { legacy, ..Restoring::new(source, &seen, &Held::default()).unwrap() };
+    let restoring = Restoring { legacy, ..Restoring::new(source, &[], &seen, &Held::default()).unwrap() };
     restoring.fill(&data, &replicas, Epoch::after(Epoch::default()), 1000).await.unwrap();
     assert_eq!(alibi_replica::replay::<State>(&data, &()).unwrap().last_order, Some(7));
 }
@@ -68,7 +68,7 @@ async fn restored(logged: &[Command], epoch: u64, confirmed: Vec<Command>) -> St
     let register = Held { epoch: Epoch(9), before: vec![last], ..Held::default() };
     let seen = Seen { former_nodes: live.listing.revoked().clone(), ..Seen::of(&live.view, live.ledger.done.clone()) };
     let seen = seen.with(live.reporters.table());
-    Restoring::new(&source, &seen, &register).unwrap().fill(&data, &replicas, Epoch(9), 2 * START).await.unwrap();
+    Restoring::new(&source, &[], &seen, &register).unwrap().fill(&data, &replicas, Epoch(9), 2 * START).await.unwrap();
     alibi_replica::replay(&data, &()).unwrap()
 }
 

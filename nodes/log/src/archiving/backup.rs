@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::{Hash, Identity, Peer};
-use alibi_replica::{Admin, Files, Group, Unavailable};
+use alibi_base::{Hash, Peer};
+use alibi_replica::{Admin, Files, Group, Holders, Unavailable};
 use alibi_rpc::{Call, Node};
 use alibi_stores::Store;
 use anyhow::ensure;
@@ -74,24 +74,24 @@ struct Copier {
 
 /// Brings the copy of a shard in `folder` up to date, and puts all that the shard has sealed into the store in `archive`.
 ///
-/// Any one of the `holders` opens it.
+/// Any one of the current `holders` opens it.
 pub async fn back_up(
     node: &Node,
     replicas: &[Peer],
     folder: &Path,
     archive: &Path,
-    holders: &[Identity],
+    holders: &Holders,
 ) -> anyhow::Result<()> {
     let (shard, runtime, (whole, missed)) = (Group::new(node, replicas), Handle::current(), Default::default());
     let copier = Arc::new(Mutex::new(Copier { shard, runtime, folder: archive.into(), whole, missed, last: None }));
     let it = copier.clone();
     // The copying itself refuses a manifest that cannot be read.
-    let earlier = alibi_replica::Source::open(folder, holders).ok();
+    let earlier = alibi_replica::Source::open(folder, &holders.all).ok();
     let holds = earlier.as_ref().and_then(|it| it.saved()).map(Log::holds_in).transpose()?.unwrap_or_default();
     let take_over =
         move |saved: &[u8], held: &Files| check_holds(&holds, saved).and_then(|()| it.lock().take_over(saved, held));
     Admin::new(node, replicas).backup_with(folder, holders, take_over).await?;
-    let (folder, holders) = (folder.to_owned(), holders.to_vec());
+    let (folder, holders) = (folder.to_owned(), holders.all.clone());
     spawn_blocking(move || copier.lock().finish(&alibi_replica::Source::open(&folder, &holders)?)).await?
 }
 
