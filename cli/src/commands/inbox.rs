@@ -11,6 +11,9 @@ use alibi_inbox::{Guests, Store, backup};
 use super::listening::{GuestArgs, LISTEN};
 use super::service::{check_owner, own_home};
 
+/// Enough for a span of a parcel.
+const REUSED_BYTES: i32 = 2 << 20;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run a bureau's inbox, the service that stores reporters' messages and files
@@ -90,6 +93,7 @@ pub fn run(Command::Inbox { task, folder, stores, listen, guests }: Command) -> 
     if let Some(task) = task {
         return task.run();
     }
+    alibi_net::memory::return_freed(REUSED_BYTES);
     let store = Store::open_with(&folder.expect("it is required without a task"), stores.as_deref())?;
     let guests = Guests { users: guests.allow_user, hosts: guests.allow };
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {

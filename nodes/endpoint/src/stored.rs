@@ -335,6 +335,7 @@ fn describe((store, condition): &(String, Condition)) -> String {
         Condition::Whole => format!("{store} is whole"),
         Condition::Lacks(count) => format!("{store} lacks {count} items or notes, until the inbox has refilled it"),
         Condition::Unwritable => format!("{store} cannot be written; see the inbox's log"),
+        Condition::Slow => format!("{store} is slow to write; its disk or its link may be failing"),
         Condition::Unread => format!("{store} cannot be read; see the inbox's log"),
     }
 }

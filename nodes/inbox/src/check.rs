@@ -130,6 +130,10 @@ impl Check {
             partial::discard(&upload)?;
             return Ok(Err(Answer::Damaged));
         };
+        // No piece has synced an empty one.
+        if manifest.size == 0 {
+            file.sync_all()?;
+        }
         make_folder(&checked)?;
         files::write_toml(&checked.join(MANIFEST), manifest)?;
         fs::rename(upload.join(&name), checked.join(&name))?;

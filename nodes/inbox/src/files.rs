@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::abandoned::{self, KEPT, MOST_UPLOADS, SAFE};
 use crate::check::{self, Awaited, Check, Checks};
@@ -41,7 +41,7 @@ impl Files {
         }
         check::recover(&self.folders, id)?;
         if !self.folders.stored(id).exists()
-            && let Some(answer) = self.prepare(id, &manifest, &checks)?
+            && let Some(answer) = self.prepare(id, &manifest, &mut checks)?
         {
             return Ok(Err(answer));
         }
@@ -51,7 +51,12 @@ impl Files {
     }
 
     /// Makes room for an upload, and says what it lacks. `None` if it has every piece.
-    fn prepare(&self, id: UploadId, manifest: &Manifest, checks: &Checks) -> io::Result<Option<Answer>> {
+    fn prepare(
+        &self,
+        id: UploadId,
+        manifest: &Manifest,
+        checks: &mut MutexGuard<Checks>,
+    ) -> io::Result<Option<Answer>> {
         let folder = self.folders.upload(id);
         let found = partial::find(&folder, manifest)?;
         let is_new = found.is_none();
@@ -63,7 +68,12 @@ impl Files {
             }
             if is_new { partial::begin(&folder, manifest) } else { partial::touch(&folder) }?;
         }
-        Ok(partial::missing(manifest, pieces))
+        let answer = partial::missing(manifest, pieces);
+        if is_new && answer.is_some() {
+            // No other upload waits for this one's syncs.
+            MutexGuard::unlocked(checks, || partial::settle(&folder, manifest))?;
+        }
+        Ok(answer)
     }
 
     /// Gives up stale uploads until this one's `bytes` fit, or else says what is lacking.

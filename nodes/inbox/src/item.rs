@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::io::{self, ErrorKind, Read};
+use std::sync::Arc;
 
 use alibi_base::Hash;
 use serde::{Deserialize, Serialize};
@@ -21,35 +22,35 @@ const MAX_NAME_BYTES: usize = 100;
 
 /// `messages/TIME-RANDOM.txt`, `files/ID`, `files/ID.NUMBER`, `adopted/RANDOM` or `marked/MARK`.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Name(String);
+pub struct Name(Arc<str>);
 
 impl Name {
     pub(crate) fn for_message() -> Self {
         let time = jiff::Timestamp::now().strftime("%Y-%m-%dT%H%M%S%.3fZ");
-        Self(format!("{MESSAGES}/{time}-{:016x}.txt", rand::random::<u64>()))
+        Self(format!("{MESSAGES}/{time}-{:016x}.txt", rand::random::<u64>()).into())
     }
 
     pub(crate) fn for_adoption() -> Self {
-        Self(format!("{ADOPTED}/{:016x}", rand::random::<u64>()))
+        Self(format!("{ADOPTED}/{:016x}", rand::random::<u64>()).into())
     }
 
     pub(crate) fn of_file(id: UploadId) -> Self {
-        Self(format!("{FILES}/{id}"))
+        Self(format!("{FILES}/{id}").into())
     }
 
     /// What a file is called that comes after this one was removed.
     pub(crate) fn again(&self) -> Self {
         let (first, number) = self.numbered();
-        Self(format!("{first}.{}", number + 1))
+        Self(format!("{first}.{}", number + 1).into())
     }
 
     fn numbered(&self) -> (&str, u64) {
         let numbered = self.0.split_once('.').and_then(|(first, number)| Some((first, number.parse::<u32>().ok()?)));
-        numbered.map_or((&self.0, 1), |(first, number)| (first, number.into()))
+        numbered.map_or((&*self.0, 1), |(first, number)| (first, number.into()))
     }
 
     pub fn of_mark(mark: [u8; 8]) -> Self {
-        Self(format!("{MARKED}/{:016x}", u64::from_be_bytes(mark)))
+        Self(format!("{MARKED}/{:016x}", u64::from_be_bytes(mark)).into())
     }
 
     /// What may be kept of the item away from its bureau. It does not show even the time in a message's name.
@@ -74,7 +75,7 @@ impl Name {
         let is_plain = own.len() <= MAX_NAME_BYTES
             && own.starts_with(|c: char| c.is_ascii_alphanumeric())
             && own.chars().all(|c| c.is_ascii_alphanumeric() || ".-".contains(c));
-        ((KINDS.contains(&kind) || kind == MARKED) && is_plain).then(|| Self(format!("{kind}/{own}")))
+        ((KINDS.contains(&kind) || kind == MARKED) && is_plain).then(|| Self(format!("{kind}/{own}").into()))
     }
 
     pub(crate) fn is(&self, kind: &str) -> bool {

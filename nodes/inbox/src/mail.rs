@@ -98,6 +98,8 @@ impl Store {
         for (index, piece) in (offset / PIECE_BYTES..).zip(bytes.chunks(PIECE_BYTES as usize)) {
             match self.answer(upload::Ask::Piece { id, index, bytes: piece.into() }, &visit) {
                 upload::Answer::Taken => {}
+                // It has moved to another store.
+                upload::Answer::Unknown => break,
                 other => return Err(refusal(other)),
             }
         }

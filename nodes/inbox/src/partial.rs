@@ -1,16 +1,16 @@
 //! One upload under way: its folder in `partial/`, any part of which may be deleted at any time.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::Path;
 use std::time::SystemTime;
 
 use alibi_base::files;
 use serde::Deserialize;
 
-use crate::disk::make_folder;
+use crate::disk::{make_folder, sync};
 use alibi_protocol::upload::{Answer, Manifest, PIECE_BYTES, file_name};
 
 /// It is written last, so a folder without one holds nothing.
@@ -38,17 +38,24 @@ pub fn find(folder: &Path, manifest: &Manifest) -> io::Result<Option<Vec<Range<u
     unless_gone(found()).map(Option::flatten)
 }
 
-/// Begins the upload anew, whatever is left of it.
+/// Begins the upload anew, whatever is left of it. Until it is [settled](settle), a power loss may take it.
 pub fn begin(folder: &Path, manifest: &Manifest) -> io::Result<()> {
     discard(folder)?;
-    make_folder(folder)?;
+    if !files::folder_of(folder).try_exists()? {
+        make_folder(files::folder_of(folder))?;
+    }
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     // A writer opens the marks first, so if those are new, so is its file.
     for (name, length) in [(&*file_name(&manifest.name), manifest.size), (MARKS, manifest.pieces())] {
-        let file = File::create(folder.join(name))?;
-        file.set_len(length)?;
-        file.sync_all()?;
+        File::create(folder.join(name))?.set_len(length)?;
     }
-    files::write_toml(&folder.join(MANIFEST), manifest)
+    fs::write(folder.join(MANIFEST), toml::to_string(manifest).map_err(io::Error::other)?)
+}
+
+/// Puts an upload that has just begun on disk.
+pub fn settle(folder: &Path, manifest: &Manifest) -> io::Result<()> {
+    let parts = [&*file_name(&manifest.name), MARKS, MANIFEST].map(|name| folder.join(name));
+    parts.iter().map(|part| &**part).chain([folder, files::folder_of(folder)]).try_for_each(sync)
 }
 
 /// Makes it count as under way.

@@ -74,6 +74,8 @@ pub enum Condition {
     Lacks(u64),
     Unwritable,
     Unread,
+    /// It writes far more slowly than the others.
+    Slow,
 }
 
 impl Roll {

@@ -1,10 +1,12 @@
-//! Choosing where an upload gathers: in the inbox's own folder, or else in the next of its stores that works.
+//! Choosing where an upload gathers: in the inbox's own folder, or else in the next of its stores that works and is not slow.
 
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
 
-use alibi_protocol::upload::{Answer, MAX_FILE_BYTES, MAX_NAME_BYTES, Manifest, UploadId};
+use alibi_protocol::upload::{Answer, MAX_FILE_BYTES, MAX_NAME_BYTES, Manifest, PIECE_BYTES, UploadId};
 use parking_lot::Mutex;
 
 use crate::check::Awaited;
@@ -12,6 +14,11 @@ use crate::disk::{Folders, Unfit};
 use crate::files::Files;
 use crate::pieces::Pieces;
 use crate::stores::{Stores, Wait};
+
+/// A call that takes longer casts doubt on its store.
+const PROMPT: Duration = Duration::from_millis(100);
+/// An upload starts again if it moves. So it stays in a slow store for as long as sending its bytes at this rate would take.
+const RESENT_BYTES_A_MS: u64 = 1000;
 
 /// The uploads in one store. Every call blocks, perhaps for ever.
 pub trait Place: Send + Sync {
@@ -62,14 +69,14 @@ impl Uploads {
         loop {
             let (place, manifest) = (self.place_of(id), manifest.clone());
             let awaited = visit.awaited.lock().take().filter(|it| (it.0, it.1) == (id, place)).map(|it| it.2);
-            match self.at(place, move |files| files.offer(id, &manifest, awaited.clone())) {
+            match self.at(place, manifest.size, move |files| files.offer(id, &manifest, awaited.clone())) {
                 Ok((answer, awaited)) => {
                     *visit.awaited.lock() = awaited.map(|awaited| (id, place, awaited));
                     if matches!(answer, Answer::Stored(_)) {
                         self.moved.lock().remove(&id);
                         for left in self.places.clone().into_iter().take(place) {
                             // If this fails, it goes when it is abandoned or its file is removed.
-                            self.stores.ask_one(left.store(), Wait::TRIFLE, move |_| left.discard(id)).ok();
+                            self.stores.start([left.store()], Wait::TRIFLE, move |_, _| left.discard(id));
                         }
                     }
                     return answer;
@@ -82,7 +89,7 @@ impl Uploads {
 
     pub fn take_piece(&self, id: UploadId, index: u64, bytes: Vec<u8>) -> Answer {
         let place = self.place_of(id);
-        let taken = self.at(place, move |files| files.take_piece(id, index, &bytes));
+        let taken = self.at(place, index.saturating_mul(PIECE_BYTES), move |files| files.take_piece(id, index, &bytes));
         taken.unwrap_or_else(|Unfit(refusal)| if self.move_on(id, place) { Answer::Unknown } else { refusal })
     }
 
@@ -107,13 +114,31 @@ impl Uploads {
         is_left
     }
 
+    /// Fails too if the upload, which has about so many bytes there, is better off in a later place.
     fn at<T: Send + 'static>(
         &self,
         place: usize,
+        held_bytes: u64,
         work: impl Fn(&dyn Place) -> Result<T, Unfit> + Send + Sync + 'static,
     ) -> Result<T, Unfit> {
-        let files = self.places[place].clone();
-        self.stores.ask_one(files.store(), Wait::WRITING, move |_| Ok(work(&*files)))?
+        let (files, later) = (self.places[place].clone(), &self.places[place + 1..]);
+        let (store, patience) = (files.store(), Duration::from_millis(held_bytes / RESENT_BYTES_A_MS));
+        let stay = || {
+            let Some(slow_for) = self.stores.member(store).slow_for() else { return Ok(()) };
+            self.stores.doubt_pace();
+            let has_better = later.iter().any(|it| self.stores.member(it.store()).is_quick());
+            if has_better && slow_for >= patience { Err(Unfit(Answer::Unknown)) } else { Ok(()) }
+        };
+        stay()?;
+        let mut call = self.stores.start([store], Wait::WRITING, move |_, _| Ok(work(&*files)));
+        loop {
+            match call.next_within(PROMPT) {
+                Poll::Ready(outcome) => return outcome.expect("one store was called").1?,
+                Poll::Pending if later.is_empty() => {}
+                Poll::Pending => self.stores.doubt_pace(),
+            }
+            stay()?;
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::{Arc, mpsc};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use super::Stores;
@@ -14,6 +15,7 @@ const TRIFLE: Duration = Duration::from_secs(2);
 const BEAT: Duration = Duration::from_secs(10);
 /// For a store to list all that it has, or to read or write a small item.
 const LONG: Duration = Duration::from_secs(600);
+const HEAD_START: Duration = Duration::from_millis(250);
 const SLOWEST_BYTES_A_SECOND: u64 = 200_000;
 
 /// How long a store is waited for.
@@ -64,6 +66,48 @@ impl<T: Send + 'static> Outcomes<T> {
         self.deadline = self.deadline.min(Instant::now() + limit);
     }
 
+    /// Waits for the next outcome, but no longer than this.
+    pub fn next_within(&mut self, limit: Duration) -> Poll<Option<(usize, io::Result<T>)>> {
+        let until = Instant::now() + limit;
+        while !self.awaited.is_empty() {
+            let due = self.beat.min(self.deadline);
+            if let Ok((index, word)) = self.heard.recv_timeout(due.min(until).saturating_duration_since(Instant::now()))
+            {
+                match (self.awaited.iter().position(|(awaited, _)| *awaited == index), word) {
+                    (Some(place), Word::Done(outcome)) => return Some((self.awaited.remove(place).0, outcome)).into(),
+                    (Some(place), Word::Alive) => self.awaited[place].1 = false,
+                    (None, _) => {}
+                }
+            } else if until < due {
+                return Poll::Pending;
+            } else if let Some(place) = self.awaited.iter().position(|(_, owes)| *owes || self.deadline <= self.beat) {
+                return Some((self.awaited.remove(place).0, Err(silent()))).into();
+            } else {
+                let sign_of_life = self.wait.sign_of_life;
+                for place in 0..self.awaited.len() {
+                    self.awaited[place].1 = true;
+                    // A refusal is an answer too.
+                    self.call(self.awaited[place].0, move |member| (sign_of_life(member), Word::Alive).1).ok();
+                }
+                self.beat = Instant::now() + self.wait.beat;
+            }
+        }
+        Poll::Ready(None)
+    }
+
+    pub fn awaited(&self) -> impl Iterator<Item = usize> {
+        self.awaited.iter().map(|(index, _)| *index)
+    }
+
+    /// Gives one more store the work, and all the whole wait again.
+    fn add(&mut self, index: usize, work: impl FnOnce(&Member) -> io::Result<T> + Send + 'static) {
+        self.awaited.push((index, false));
+        (self.beat, self.deadline) = (Instant::now() + self.wait.beat, Instant::now() + self.wait.limit);
+        if let Err(error) = self.call(index, move |member| Word::Done(work(member))) {
+            self.tell.send((index, Word::Done(Err(error)))).ok();
+        }
+    }
+
     /// Waits until a majority of the stores has succeeded, or cannot.
     pub fn majority(&mut self) -> io::Result<Vec<T>> {
         let (all, mut answers) = (self.stores.0.len(), Vec::new());
@@ -102,27 +146,11 @@ impl<T: Send + 'static> Iterator for Outcomes<T> {
     type Item = (usize, io::Result<T>);
 
     fn next(&mut self) -> Option<Self::Item> {
-        while !self.awaited.is_empty() {
-            let heard = self.heard.recv_timeout(self.beat.min(self.deadline).saturating_duration_since(Instant::now()));
-            if let Ok((index, word)) = heard {
-                match (self.awaited.iter().position(|(awaited, _)| *awaited == index), word) {
-                    (Some(place), Word::Done(outcome)) => return Some((self.awaited.remove(place).0, outcome)),
-                    (Some(place), Word::Alive) => self.awaited[place].1 = false,
-                    (None, _) => {}
-                }
-            } else if let Some(place) = self.awaited.iter().position(|(_, owes)| *owes || self.deadline <= self.beat) {
-                return Some((self.awaited.remove(place).0, Err(silent())));
-            } else {
-                let sign_of_life = self.wait.sign_of_life;
-                for place in 0..self.awaited.len() {
-                    self.awaited[place].1 = true;
-                    // A refusal is an answer too.
-                    self.call(self.awaited[place].0, move |member| (sign_of_life(member), Word::Alive).1).ok();
-                }
-                self.beat = Instant::now() + self.wait.beat;
+        loop {
+            if let Poll::Ready(next) = self.next_within(LONG) {
+                return next;
             }
         }
-        None
     }
 }
 
@@ -135,23 +163,41 @@ impl Stores {
         0..self.0.len()
     }
 
-    pub(super) fn start<T: Send + 'static>(
+    fn expect<T>(&self, wait: Wait) -> Outcomes<T> {
+        let ((tell, heard), now) = (mpsc::channel(), Instant::now());
+        Outcomes { stores: self.clone(), wait, tell, heard, awaited: Vec::new(), beat: now, deadline: now }
+    }
+
+    pub(crate) fn start<T: Send + 'static>(
         &self,
         which: impl IntoIterator<Item = usize>,
         wait: Wait,
         work: impl Fn(usize, &Member) -> io::Result<T> + Send + Sync + 'static,
     ) -> Outcomes<T> {
-        let (work, (tell, heard), now) = (Arc::new(work), mpsc::channel(), Instant::now());
-        let (awaited, beat, deadline) =
-            (which.into_iter().map(|it| (it, false)).collect(), now + wait.beat, now + wait.limit);
-        let outcomes = Outcomes { stores: self.clone(), wait, tell, heard, awaited, beat, deadline };
-        for &(index, _) in &outcomes.awaited {
+        let (work, mut outcomes) = (Arc::new(work), self.expect(wait));
+        for index in which {
             let work = work.clone();
-            if let Err(error) = outcomes.call(index, move |member| Word::Done(work(index, member))) {
-                outcomes.tell.send((index, Word::Done(Err(error)))).ok();
-            }
+            outcomes.add(index, move |member| work(index, member));
         }
         outcomes
+    }
+
+    /// The first answer of any of these stores. Each is asked once the one before has failed, or has had its head start.
+    pub(super) fn ask_in_turn<T: Send + 'static>(
+        &self,
+        order: impl IntoIterator<Item = usize>,
+        wait: Wait,
+        work: impl Fn(usize, &Member) -> io::Result<T> + Send + Sync + 'static,
+    ) -> Option<(usize, T)> {
+        let (work, mut outcomes) = (Arc::new(work), self.expect(wait));
+        for index in order {
+            let work = work.clone();
+            outcomes.add(index, move |member| work(index, member));
+            if let Poll::Ready(Some((index, Ok(answer)))) = outcomes.next_within(HEAD_START) {
+                return Some((index, answer));
+            }
+        }
+        outcomes.find_map(|(index, answer)| Some((index, answer.ok()?)))
     }
 
     /// What each store answers, in the stores' order.

@@ -5,14 +5,16 @@ use std::io::{self, BufReader, ErrorKind, Read};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use alibi_base::Hash;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::flaws::{FLAWS, Flaw, Notes, subject_of};
 use super::medium::Medium;
+use super::pace::Pace;
 use super::released;
 use super::stock::{Standing, Stock};
-use crate::item::{KINDS, Name, Verified};
+use crate::item::{FILES, KINDS, Name, Verified};
 use crate::partial::unless_gone;
 use alibi_protocol::upload::{MAX_FILE_BYTES, Manifest};
 
@@ -49,6 +51,9 @@ pub struct Member {
     young: Mutex<VecDeque<(Instant, Name)>>,
     /// Just received, and on their way here.
     pub arriving: Mutex<Vec<Name>>,
+    pub(super) pace: Mutex<Option<Pace>>,
+    /// The first store's is held while all are timed.
+    pub(super) timing: Arc<Semaphore>,
 }
 
 impl Member {
@@ -62,6 +67,8 @@ impl Member {
             heard: Mutex::default(),
             young: Mutex::default(),
             arriving: Mutex::default(),
+            pace: Mutex::default(),
+            timing: Arc::new(Semaphore::new(1)),
         })
     }
 
@@ -101,13 +108,38 @@ impl Member {
         self.medium.write(FORMAT_FILE, format!("{FORMAT}{proviso}\n").as_bytes())
     }
 
+    pub fn take_stock(&self) -> io::Result<Stock> {
+        self.take_stock_of(&KINDS)
+    }
+
+    /// It leaves out the other items, unless the store has no mark, and they show its standing.
+    pub fn take_stock_of_files(&self) -> io::Result<Stock> {
+        self.take_stock_of(if self.read_mark()?.is_some() { &[FILES] } else { &KINDS })
+    }
+
+    /// Changes with a marked folder's stock of files. A bucket has nothing that shows that.
+    pub fn version_of_files(&self) -> Option<Hash> {
+        self.medium.folder()?;
+        let paths = [FORMAT_FILE, FLAWS, FILES, &format!("{KEPT}/{FILES}"), &format!("{TAKEN}/{FILES}")];
+        let versions =
+            paths.iter().map(|path| unless_gone(self.medium.version(path)).ok()).collect::<Option<Vec<_>>>()?;
+        let flawed = BTreeSet::from_iter(self.flaws.lock().keys().filter(|name| name.is(FILES)).cloned());
+        // A copy that is mended in place changes no folder.
+        let copies = Vec::from_iter(
+            flawed.iter().filter_map(|name| self.flaws.lock().get(name).cloned()).flat_map(|it| it.read),
+        );
+        let copies = Vec::from_iter(copies.iter().map(|(path, _)| self.medium.version(path).ok()));
+        Some(Hash::of("alibi files version", &(versions, flawed, copies)))
+    }
+
     /// Records are listed first, so the item of each is listed too, unless it has gone. Notes of removal are listed
     /// last, for the like reason. The mark must be there before and after, since a disk may be mounted meanwhile.
-    pub fn take_stock(&self) -> io::Result<Stock> {
+    fn take_stock_of(&self, kinds: &[&str]) -> io::Result<Stock> {
         let (mut arriving, had_mark) = (BTreeSet::from_iter(self.arriving()), self.probe()?);
         let mut notes = Notes { had: self.hear_flaws(), due: BTreeSet::new() };
-        let (recorded, mut present) = (self.names(&format!("{KEPT}/"))?, self.names("")?);
-        let (removed, mut spoilt) = (self.names(&format!("{TAKEN}/"))?, BTreeSet::new());
+        let recorded = self.names(&format!("{KEPT}/"), kinds, &BTreeSet::new())?;
+        let mut present = self.names("", kinds, &recorded)?;
+        let (removed, mut spoilt) = (self.names(&format!("{TAKEN}/"), kinds, &recorded)?, BTreeSet::new());
         let mut flaws = self.flaws.lock().clone();
         flaws.retain(|name, _| recorded.contains(name) && present.contains(name));
         for (name, flaw) in flaws {
@@ -162,13 +194,15 @@ impl Member {
         self.arriving.lock().clone()
     }
 
-    fn names(&self, under: &str) -> io::Result<BTreeSet<Name>> {
-        let mut names = BTreeSet::new();
-        for kind in KINDS {
+    /// Those that are `known` share their memory.
+    fn names(&self, under: &str, kinds: &[&str], known: &BTreeSet<Name>) -> io::Result<BTreeSet<Name>> {
+        let mut names = Vec::new();
+        for kind in kinds {
             let listed = self.medium.list(&format!("{under}{kind}"))?;
-            names.extend(listed.iter().filter_map(|own| Name::at(&format!("{kind}/{own}"))));
+            names.extend(listed.into_iter().filter_map(|own| Name::at(&format!("{kind}/{own}"))));
         }
-        Ok(names)
+        names.sort_unstable();
+        Ok(names.into_iter().map(|name| known.get(&name).cloned().unwrap_or(name)).collect())
     }
 
     pub fn read_small(&self, path: &str) -> io::Result<Vec<u8>> {

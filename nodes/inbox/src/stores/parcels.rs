@@ -1,6 +1,6 @@
 //! Finding and reading the parcels among the stores' files.
 //!
-//! Nothing but the stores says what there is. A file's record never changes, so each is read only once.
+//! Nothing but the stores says what there is.
 
 use std::collections::HashMap;
 use std::io;
@@ -10,54 +10,45 @@ use std::time::{Duration, Instant};
 
 use alibi_base::Hash;
 use alibi_protocol::mail::lock::{TRAILER_BYTES, cover_by, lock_of};
-use alibi_protocol::mail::{Failure, Held, Kind, Label, SPAN_BYTES, editors_file};
-use alibi_protocol::upload::{Manifest, UploadId};
+use alibi_protocol::mail::{Failure, Held, Label, SPAN_BYTES};
+use alibi_protocol::upload::UploadId;
 use parking_lot::Mutex;
 
-use super::stock::{Standing, are_enough};
+use super::listing::{Known, Lister, Listing, Parcel};
+use super::stock::are_enough;
 use super::{Member, Stores, Wait};
 use crate::item::Name;
 
 /// Once a majority has answered, the other stores get at least this long. After a loss, one of them may have the last copy.
 const STRAGGLING: Duration = Duration::from_secs(1);
+/// A store that has overtaken another is read first for this long.
+const FAVOURED_FOR: Duration = Duration::from_secs(30);
 
 pub struct Parcels {
     stores: Stores,
     known: Arc<Known>,
+    listers: Arc<[Lister]>,
     /// Looks at the stores take turns by this lock.
     turn: Mutex<()>,
     latest: Mutex<Option<Arc<Look>>>,
-}
-
-/// Every file met so far.
-type Known = Mutex<HashMap<Name, Option<Arc<Parcel>>>>;
-
-struct Parcel {
-    name: Name,
-    held: Held,
-    manifest: Manifest,
+    favoured: Mutex<Option<(usize, Instant)>>,
 }
 
 type Copies = Vec<(usize, Arc<Parcel>)>;
 
 struct Look {
     begun: Instant,
+    /// Of the stores that were read, in their order.
+    listings: Vec<(usize, Arc<Listing>)>,
     /// The copies of each, in the stores' order. A file that was removed, sent again and restored has two names.
-    found: HashMap<UploadId, Copies>,
-}
-
-impl Parcel {
-    fn of(name: &Name, manifest: Manifest) -> Option<Arc<Self>> {
-        let file = name.file()?;
-        let label =
-            Label::parse(&manifest.name).filter(|it| it.kind == Kind::Item || file == editors_file(&manifest))?;
-        Some(Arc::new(Self { name: name.clone(), held: Held { label, file, size: manifest.size }, manifest }))
-    }
+    found: Arc<HashMap<UploadId, Copies>>,
 }
 
 impl Parcels {
     pub fn new(stores: Stores) -> Self {
-        Self { stores, known: Arc::default(), turn: Mutex::default(), latest: Mutex::default() }
+        let listers = stores.all().map(|_| Lister::default()).collect();
+        let (known, turn, latest, favoured) = Default::default();
+        Self { stores, known, listers, turn, latest, favoured }
     }
 
     pub fn list(&self, is_wanted: impl Fn(&Label) -> bool) -> Result<Vec<Held>, Failure> {
@@ -102,18 +93,26 @@ impl Parcels {
         read: impl Fn(u64, &dyn Fn(Range<u64>) -> io::Result<Vec<u8>>) -> io::Result<Vec<u8>> + Copy + Send + Sync + 'static,
     ) -> Result<Vec<u8>, Failure> {
         let copies = Some(self.find(file)?).filter(|it| may_read(&it[0].1.held.label)).ok_or(Failure::NotYours)?;
-        let read_from = |(store, parcel): (usize, Arc<Parcel>)| {
-            let read = move |member: &Member| {
+        let favoured = self.favoured.lock().filter(|(_, since)| since.elapsed() < FAVOURED_FOR).map(|(store, _)| store);
+        let mut order = Vec::from_iter(copies.iter().map(|(store, _)| *store));
+        order.dedup();
+        order.sort_by_key(|store| Some(*store) != favoured);
+        let read_from = move |store, member: &Member| {
+            let read_copy = |(_, parcel): &(usize, Arc<Parcel>)| {
                 let path = parcel.name.path(&parcel.manifest);
                 let read = read(parcel.held.size, &|span| member.medium.read_span(&path, span));
-                read.inspect_err(|_| _ = member.inspect(&parcel.name))
+                read.inspect_err(|_| _ = member.inspect(&parcel.name)).ok()
             };
-            self.stores.ask_one(store, Wait::SPAN, read).ok()
+            Ok(copies.iter().filter(|copy| copy.0 == store).find_map(read_copy).ok_or(io::ErrorKind::NotFound)?)
         };
-        copies.into_iter().find_map(read_from).ok_or_else(|| {
+        let Some((store, bytes)) = self.stores.ask_in_turn(order.clone(), Wait::SPAN, read_from) else {
             self.latest.lock().take();
-            Failure::NoCopy
-        })
+            return Err(Failure::NoCopy);
+        };
+        if store != order[0] {
+            *self.favoured.lock() = Some((store, Instant::now()));
+        }
+        Ok(bytes)
     }
 
     pub fn inspect(&self, file: UploadId) -> Result<(), Failure> {
@@ -136,39 +135,39 @@ impl Parcels {
         if let Some(look) = self.latest.lock().clone().filter(|look| look.begun > asked) {
             return Ok(look);
         }
-        let (begun, known) = (Instant::now(), self.known.clone());
-        let mut listings = self.stores.start(self.stores.all(), Wait::READING, move |_, it| parcels_in(it, &known));
-        let (mut found, mut read, all) = (HashMap::<_, Copies>::new(), Vec::new(), self.stores.all().len());
-        while let Some((store, listing)) = listings.next() {
-            let Ok((standing, parcels)) = listing else { continue };
-            parcels.into_iter().for_each(|parcel| found.entry(parcel.held.file).or_default().push((store, parcel)));
-            read.push(standing);
+        let (begun, known, listers) = (Instant::now(), self.known.clone(), self.listers.clone());
+        // One that an earlier look has left behind is not waited for again, unless it is needed.
+        let is_behind = Vec::from_iter(listers.iter().map(Lister::is_busy));
+        let list = move |store: usize, member: &Member| listers[store].list(member, &known, begun);
+        let mut answers = self.stores.start(self.stores.all(), Wait::READING, list);
+        let (mut listings, mut read, all) = (Vec::new(), Vec::new(), self.stores.all().len());
+        while let Some((store, listing)) = answers.next() {
+            let Ok(listing) = listing else { continue };
+            read.push(listing.standing);
+            listings.push((store, listing));
             if are_enough(&read, all) {
-                listings.hurry(STRAGGLING.max(begun.elapsed()));
+                let are_behind = answers.awaited().all(|store| is_behind[store]);
+                answers.hurry(if are_behind { Duration::ZERO } else { STRAGGLING.max(begun.elapsed()) });
             }
         }
         if !are_enough(&read, all) {
             return Err(Failure::StoresUnread);
         }
-        found.values_mut().for_each(|copies| copies.sort_by_key(|(store, _)| *store));
-        Ok(self.latest.lock().insert(Arc::new(Look { begun, found })).clone())
+        listings.sort_by_key(|(store, _)| *store);
+        let sources = |all: &[(usize, Arc<Listing>)]| Vec::from_iter(all.iter().map(|(_, it)| Arc::as_ptr(it)));
+        let same = self.latest.lock().clone().filter(|last| sources(&last.listings) == sources(&listings));
+        let found = same.map_or_else(|| merge(&listings).into(), |last| last.found.clone());
+        Ok(self.latest.lock().insert(Arc::new(Look { begun, listings, found })).clone())
     }
 }
 
-/// A record that the store cannot give only leaves its copy out.
-fn parcels_in(member: &Member, known: &Known) -> io::Result<(Standing, Vec<Arc<Parcel>>)> {
-    let (stock, mut parcels) = (member.take_stock()?, Vec::new());
-    for name in stock.copies().filter(|name| name.file().is_some()) {
-        // The lock is not held while a store is read, since that may hang.
-        let is_known = known.lock().contains_key(name);
-        if !is_known {
-            let Ok(manifest) = member.read_record(name) else {
-                member.probe()?;
-                continue;
-            };
-            known.lock().insert(name.clone(), Parcel::of(name, manifest));
-        }
-        parcels.extend(known.lock()[name].clone());
+fn merge(listings: &[(usize, Arc<Listing>)]) -> HashMap<UploadId, Copies> {
+    let mut found = HashMap::<_, Copies>::new();
+    for (store, listing) in listings {
+        listing
+            .parcels
+            .iter()
+            .for_each(|parcel| found.entry(parcel.held.file).or_default().push((*store, parcel.clone())));
     }
-    Ok((stock.standing, parcels))
+    found
 }

@@ -117,7 +117,10 @@ impl Stores {
 
     fn bring(&self, survey: &Survey, name: &Name, to: &Arc<Member>) -> io::Result<()> {
         let mut outcome = Err(ErrorKind::NotFound.into());
-        for from in self.all().filter(|&index| survey.0[index].as_ref().is_ok_and(|stock| stock.has_copy(name))) {
+        let has_it = |&index: &usize| survey.0[index].as_ref().is_ok_and(|stock| stock.has_copy(name));
+        let mut sources = Vec::from_iter(self.all().filter(has_it));
+        sources.sort_by_cached_key(|&index| self.0[index].slow_for());
+        for from in sources {
             let (name, to) = (name.clone(), to.clone());
             outcome = self.ask_one(from, Wait::READING.for_bytes(MAX_FILE_BYTES), move |from| copy(&name, from, &to));
             if outcome.is_ok() {

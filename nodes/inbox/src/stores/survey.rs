@@ -90,7 +90,7 @@ impl Stores {
     /// Looks at every store anew.
     pub fn examine(&self) -> (Survey, Vec<Condition>) {
         let (survey, trials) = std::thread::scope(|scope| {
-            let trials = scope.spawn(|| self.ask(Wait::TRIFLE, |_, member| member.medium.try_writing()));
+            let trials = scope.spawn(|| self.time_writing());
             (self.muster(), trials.join().expect("it does not panic"))
         });
         let mut wants = Vec::from_iter(self.all().map(|index| survey.wants(index)));
@@ -114,6 +114,7 @@ impl Stores {
         let by_notes = is_awaited.then(|| self.conditions_by_attempts(&survey));
         let condition = |index: usize| match (&survey.0[index], &trials[index], wants[index].len()) {
             (Err(_), ..) => Condition::Unread,
+            (_, Err(why), _) if why.kind() == io::ErrorKind::TimedOut => Condition::Slow,
             (_, Err(_), _) => Condition::Unwritable,
             (.., 0) => by_notes.as_ref().map_or(Condition::Whole, |conditions| conditions[index]),
             (.., lacking) => Condition::Lacks(lacking as u64),

@@ -41,6 +41,10 @@ pub struct State {
     /// It cannot list what is under this path.
     pub hides: Option<&'static str>,
     pub syncs_late: bool,
+    /// What each call takes.
+    pub delay: Duration,
+    /// The paths that were listed.
+    pub listed: Vec<String>,
     bare: Objects,
     writes: u64,
 }
@@ -65,6 +69,8 @@ impl Disk {
     }
 
     fn objects(&self) -> io::Result<MappedMutexGuard<'_, Objects>> {
+        let delay = self.0.lock().delay;
+        std::thread::sleep(delay);
         while self.mode() == Mode::Hung {
             std::thread::sleep(Duration::from_millis(10));
         }
@@ -89,6 +95,7 @@ impl Medium for Disk {
         if self.0.lock().hides.is_some_and(|it| path.starts_with(it)) {
             return Err(io::Error::other("Input/output error"));
         }
+        self.0.lock().listed.push(path.into());
         let objects = self.objects()?;
         let under = if path.is_empty() { String::new() } else { format!("{path}/") };
         let inside = objects.keys().filter_map(|key| key.strip_prefix(&under)?.split('/').next());

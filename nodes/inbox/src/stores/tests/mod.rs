@@ -5,6 +5,7 @@ mod disk;
 mod faults;
 mod pieces;
 mod runs;
+mod slow;
 
 use std::io;
 use std::sync::Arc;

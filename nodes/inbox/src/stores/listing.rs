@@ -1,0 +1,95 @@
+//! The parcels in one store. It is listed for one asker at a time, and a folder only if it has changed.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use alibi_base::Hash;
+use alibi_protocol::mail::{Held, Kind, Label, editors_file};
+use alibi_protocol::upload::Manifest;
+use parking_lot::Mutex;
+
+use super::Member;
+use super::stock::Standing;
+use crate::item::Name;
+
+/// Two changes that lie closer together may give a folder the same time.
+const GRAIN: Duration = Duration::from_millis(2100);
+
+/// Every file met so far. A file's record never changes, so each is read only once.
+pub type Known = Mutex<HashMap<Name, Option<Arc<Parcel>>>>;
+
+pub struct Parcel {
+    pub name: Name,
+    pub held: Held,
+    pub manifest: Manifest,
+}
+
+pub struct Listing {
+    pub standing: Standing,
+    pub parcels: Vec<Arc<Parcel>>,
+}
+
+#[derive(Default)]
+pub struct Lister(Mutex<Option<Last>>);
+
+struct Last {
+    listing: Arc<Listing>,
+    begun: Instant,
+    /// The store's version before it was listed, and when that was first seen.
+    version: Option<(Hash, Instant)>,
+}
+
+impl Parcel {
+    fn of(name: &Name, manifest: Manifest) -> Option<Arc<Self>> {
+        let file = name.file()?;
+        let label =
+            Label::parse(&manifest.name).filter(|it| it.kind == Kind::Item || file == editors_file(&manifest))?;
+        Some(Arc::new(Self { name: name.clone(), held: Held { label, file, size: manifest.size }, manifest }))
+    }
+}
+
+impl Lister {
+    pub fn is_busy(&self) -> bool {
+        self.0.is_locked()
+    }
+
+    /// What the store had at some time after it was `asked`.
+    pub fn list(&self, member: &Member, known: &Known, asked: Instant) -> io::Result<Arc<Listing>> {
+        let mut last = self.0.lock();
+        if let Some(last) = last.as_ref().filter(|last| last.begun > asked) {
+            return Ok(last.listing.clone());
+        }
+        let (begun, version) = (Instant::now(), member.version_of_files());
+        let same = last.as_ref().and_then(|last| Some((last, last.version.filter(|it| Some(it.0) == version)?.1)));
+        if let Some((last, _)) = same.filter(|(last, seen)| last.begun > *seen + GRAIN) {
+            return Ok(last.listing.clone());
+        }
+        let seen = same.map_or_else(Instant::now, |(_, seen)| seen);
+        let (listing, is_whole) = read(member, known)?;
+        let version = version.filter(|_| is_whole && listing.standing == Standing::Marked).map(|it| (it, seen));
+        Ok(last.insert(Last { listing: listing.into(), begun, version }).listing.clone())
+    }
+}
+
+/// A record that the store cannot give only leaves its copy out. Also returns whether it gave all.
+fn read(member: &Member, known: &Known) -> io::Result<(Listing, bool)> {
+    let (stock, mut parcels, mut is_whole) = (member.take_stock_of_files()?, Vec::new(), true);
+    for name in stock.copies().filter(|name| name.file().is_some()) {
+        // The lock is not held while a store is read, since that may hang.
+        let met = known.lock().get(name).cloned();
+        parcels.extend(match met.map_or_else(|| member.read_record(name).map(|it| meet(known, name, it)), Ok) {
+            Ok(parcel) => parcel,
+            Err(_) => {
+                is_whole = false;
+                member.probe().map(|_| None)?
+            }
+        });
+    }
+    Ok((Listing { standing: stock.standing, parcels }, is_whole))
+}
+
+fn meet(known: &Known, name: &Name, manifest: Manifest) -> Option<Arc<Parcel>> {
+    known.lock().entry(name.clone()).or_insert_with(|| Parcel::of(name, manifest)).clone()
+}
