@@ -11,6 +11,7 @@ import subprocess
 import sys
 import threading
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -36,6 +37,8 @@ class Attempt:
     code: int
     told: Json
     err: str
+    upload: str | None = None
+    """The tag that her home then had for the file. A try that finds none begins another upload."""
 
     def path(self) -> str | None:
         """Where she was told that it is stored."""
@@ -68,6 +71,10 @@ def attempt(network: Network, home: str, story: str, is_file: bool, patience_s: 
     return Attempt(story, is_file, began, time.monotonic(), process.returncode, told, err)
 
 
+def tags_in(home: Path) -> set[str]:
+    return {tomllib.loads(record.read_text())["tag"] for record in home.glob("uploads/upload-*.toml")}
+
+
 def report(network: Network, name: str, seed: int, stop: threading.Event) -> list[Attempt]:
     """She tries a file again until it exits 0, three times at most. Some tries are killed, and her home is put back."""
     draw, attempts = random.Random(f"{seed} {name}"), list[Attempt]()
@@ -80,6 +87,8 @@ def report(network: Network, name: str, seed: int, stop: threading.Event) -> lis
         for _ in range(3 if is_file else 1):
             patience_s = draw.uniform(0.1, 1.5) if draw.random() < 0.2 else HANG_S
             attempts.append(attempt(network, name, story, is_file, patience_s))
+            new_tags = tags_in(home) - tags_in(old_home)
+            attempts[-1].upload = new_tags.pop() if new_tags else None
             if attempts[-1].code == 0:
                 break
             if draw.random() < 0.5:
@@ -127,16 +136,18 @@ class StoreFaults(Faults):
         await_true("all is well after the loss of one store", self.is_well)
 
 
-def check_tries(network: Network, tries: list[Attempt], logged: set[str], findings: Findings) -> None:
-    """The last of a file's tries has exited 0, and the `logged` sessions have receipts.
+def check_tries(network: Network, every: list[Attempt], logged: set[str], findings: Findings) -> None:
+    """The last of a file's tries has exited 0, which speaks of its own upload. The `logged` sessions have receipts.
 
     The opening of a try that sent nothing can reach the log at any later time. An audit may fail for that alone.
     """
-    sent, last = {session for it in tries for session in it.sent_in()}, tries[-1]
+    last = every[-1]
+    tries = [it for it in every if it.upload == last.upload]
+    sent, others = ({session for it in some for session in it.sent_in()} for some in (tries, every))
     subject = f"{last.story}: {sent} {last.told}"
-    findings.require(sent == logged, "exit 0 means that just the sessions which sent have receipts", subject)
+    findings.require(sent <= logged <= others, "exit 0 means that just the sessions which sent have receipts", subject)
     findings.require(last.told["earlier"]["sessions"] >= len(sent) - 1, "exit 0 counts every try that sent", subject)
-    if len(tries) > 1:
+    if len(tries) == len(every) > 1:
         audit = network.run("audit", "--home", "editor", "--story", last.story, "--json")
         faults = json.loads(audit.stdout).get("report", {}).get("faults", {})
         idle = {it.split()[1] for it in faults.get("unclosed", {}).get("examples", [])} - sent
@@ -162,12 +173,18 @@ def check_attempts(network: Network, attempts: list[Attempt], findings: Findings
         if it.told.get("saved") and not it.is_file:
             findings.require(verdicts.get(it.told["receipt"]) == it.told["verdict"], "P3: it is in the log", subject)
         own = [receipt for receipt in receipts if receipt["story"] == it.story]
+        tries = [other for other in attempts if other.story == it.story]
         if it.code == 0:
-            is_proved = {receipt["verdict"] for receipt in own} == {"proved"}
+            elsewhere = {session for other in tries if other.upload != it.upload for session in other.sent_in()}
+            is_proved = {receipt["verdict"] for receipt in own if receipt["session"] not in elsewhere} == {"proved"}
             findings.require(path and is_proved, "exit 0 means stored, and every attempt Proved", subject)
         if it.code == 0 and it.is_file:
-            tries = [other for other in attempts if other.story == it.story]
             check_tries(network, tries, {receipt["session"] for receipt in own}, findings)
+        if it.told.get("earlier"):
+            findings.require(it.told["content"] != "not_known", "no kill leaves the content NOT KNOWN", subject)
+        if path and it.is_file:
+            sharing = {other.upload for other in tries if other.path() == path}
+            findings.require(sharing == {it.upload}, "a new upload takes over no stored bytes", subject)
 
 
 def check_a_fire(network: Network, faults: StoreFaults, findings: Findings) -> None:

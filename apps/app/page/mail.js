@@ -39,8 +39,9 @@ const badge = (tone, words) => el("span", { className: `badge ${tone}` }, words)
 const action = (kind, words, work) => el("button", { className: `plain ${kind}`, onclick: () => attempt(outbox, work) }, words);
 
 /** @param {Fallen} fallen */
-function drawFallen({ id, posted_ms }) {
-  const words = `The proofs of what you sent on ${when(posted_ms)} have fallen: the operator has disowned a machine that timed it. It may have passed through a country that you avoid.`;
+function drawFallen({ id, posted_ms, is_certain }) {
+  const may = is_certain ? "" : "may ";
+  const words = `The proofs of what you sent on ${when(posted_ms)} ${may}have fallen: the operator has disowned a machine that ${may && "may have "}timed it. It may have passed through a country that you avoid.`;
   return el("li", {}, el("p", { className: "notice bad" }, words), el("div", { className: "row actions" }, action("remove", "Dismiss", () => call("remove", id))));
 }
 

@@ -8,7 +8,7 @@ import { el } from "../../web/page/web.js";
  * @typedef {{is: "waiting", trouble: string | null} | {is: "stopped"} | {is: "stored", bureau: string, facts: Facts}} State
  * @typedef {{id: string, story: string, posted_ms: number, files: number, files_bytes: number, opening: string,
  *            policy: Avoided, state: State, is_offline: boolean, has_left: boolean, is_unasked: boolean}} Posted
- * @typedef {{id: string, posted_ms: number}} Fallen
+ * @typedef {{id: string, posted_ms: number, is_certain: boolean}} Fallen
  * @typedef {{id: string, item: string, story: string, editor: string, written_ms: number, message: string,
  *            files: {path: string, size: number}[]}} Reply
  * @typedef {{network: string, key: string, town: string | null, has_passphrase: boolean, policy: Avoided, replies_policy: Avoided,

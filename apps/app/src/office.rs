@@ -97,7 +97,6 @@ impl Office {
 
     /// Ends the outbox's wait, and shortens the mailbox's.
     pub fn hurry(&self) {
-        self.reporter().map(|reporter| Outbox::of(&reporter).end_rests()).ok();
         self.tend_now.notify_one();
         self.expect_replies.notify_one();
     }
@@ -268,14 +267,19 @@ impl Host for Office {
             }),
             News::MayHaveArrived => {}
             News::Fetched => {
+                let disowned = self.reporter().ok().and_then(|reporter| alibi_newsroom::disownings::known(&reporter));
                 self.show(|view| {
                     let known = view.home.iter().flat_map(|home| &home.items).find(|known| known.id == item.id);
-                    view.fetched.push(Posted::of(item, known.map(|it| it.opening.clone()).unwrap_or_default()));
+                    view.fetched.push(Posted::of(
+                        item,
+                        known.map(|it| it.opening.clone()).unwrap_or_default(),
+                        disowned.as_ref(),
+                    ));
                 });
                 self.look();
                 self.expect_replies.notify_one();
             }
-            News::Stored(_) | News::Delayed(_) | News::Lost | News::Orphaned | News::Disowned => {
+            News::Stored(_) | News::Delayed(_) | News::Lost | News::Orphaned | News::Disowned(_) | News::Renamed(_) => {
                 self.look();
                 self.show(|view| view.sending = None);
                 if matches!(news, News::Stored(_)) {

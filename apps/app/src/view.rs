@@ -7,6 +7,7 @@ use alibi_newsroom::mail::{Fallen, Fetched, Item, Mailbox, Outbox, Reply, State}
 use alibi_places::describe;
 use alibi_proof::{Country, Policy};
 use alibi_protocol::mail::ItemId;
+use alibi_records::Disowned;
 use serde::Serialize;
 
 /// So much of an item's message tells her which item it is.
@@ -114,9 +115,9 @@ impl Avoided {
 }
 
 impl Posted {
-    pub fn of(item: &Item, opening: String) -> Self {
+    pub fn of(item: &Item, opening: String, disowned: Option<&Disowned>) -> Self {
         let Item { id, story, posted_ms, files, files_bytes, .. } = item.clone();
-        let state = item.state_to_show();
+        let state = item.state_to_show(disowned);
         let is_offline = state == State::Waiting { trouble: Some(Refusal::NoRelayAnswers.to_string()) };
         Self {
             id,
@@ -149,7 +150,9 @@ impl Stored {
             }
         }
         let opening = |id| outbox.message(id).map(shortened).unwrap_or_default();
-        let posted = |item: &Item| Posted::of(item, openings.remove(&item.id).unwrap_or_else(|| opening(item.id)));
+        let posted = |item: &Item| {
+            Posted::of(item, openings.remove(&item.id).unwrap_or_else(|| opening(item.id)), listing.disowned.as_ref())
+        };
         Ok(Self {
             network: reporter.network.name.clone(),
             key: reporter.identity.public().to_string(),

@@ -1,14 +1,14 @@
 //! Reading the log as an editor does.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::Identity;
 use alibi_directory::calls::GetDisowned;
-use alibi_log::calls::{AskScope, Latest, Losses};
-use alibi_log::{Filter, Shards, is_archived};
+use alibi_log::calls::{AskScope, Losses};
+use alibi_log::{Filter, Pinned, Shards, is_archived};
 use alibi_proof::Verdict;
 use alibi_records::receipts::{Body, Circuit, Claim, ClaimId, Day, Permit, SessionId, Verifier};
 use alibi_records::{Disowned, Network};
@@ -16,10 +16,9 @@ use alibi_verify::{Fault, Question, Report, Tally};
 use anyhow::Context;
 use rayon::prelude::*;
 use serde::Serialize;
-use tokio::task::JoinSet;
 
-use crate::pages::{Ahead, Pages, Pinned};
-use crate::{Batch, Entry, Loans, Memory, witnessed};
+use crate::pages::{Ahead, Pages};
+use crate::{Batch, Entry, Loans, Memory};
 
 /// How many pages are fetched and checked ahead of the one in hand: in all, which bounds memory, and of one shard.
 const PAGES_AHEAD: usize = 16;
@@ -139,21 +138,12 @@ impl Editor {
         }
         let with_eve = Losses { from: eve(filter), to: filter.to };
         let days = Filter { from: with_eve.from, to: with_eve.to, ..Filter::default() };
-        if let Some(forgotten) = witnessed::forgotten(&self.shards).filter(|it| it.touches(&days)) {
+        if let Some(forgotten) = self.shards.forgotten().filter(|it| it.touches(&days)) {
             tally.fault(Fault::NewWitnesses, || format!("the operator founded a new set on {}", forgotten.to));
         }
-        // Each may wait for an endpoint that is down.
-        let ask = |&Pinned { shard, .. }: &Pinned| {
-            let shards = self.shards.clone();
-            async move { (shard, shards.read(shard, &with_eve).await) }
-        };
-        let mut unheard_bureaus = BTreeSet::new();
-        for (shard, reply) in BTreeMap::from_iter(JoinSet::from_iter(pinned.iter().map(ask)).join_all().await) {
-            let (losses, unheard) = reply?;
-            unheard_bureaus.extend(unheard);
-            for loss in losses {
-                tally.fault(Fault::Restored, || format!("shard {shard}: {loss}"));
-            }
+        let (losses, unheard_bureaus) = self.shards.losses(with_eve).await?;
+        for (shard, loss) in losses {
+            tally.fault(Fault::Restored, || format!("shard {shard}: {loss}"));
         }
         self.read(&pinned, filter, &mut tally, &mut show).await?;
         // A session may begin before the first day, or end after the last. Even a closed one may have a later receipt.
@@ -227,16 +217,7 @@ impl Editor {
     }
 
     pub async fn begin(&self, asked: &Filter) -> anyhow::Result<Reading> {
-        let mut pinned = Vec::new();
-        for shard in self.shards.numbers() {
-            let checkpoint = self.shards.read(shard, &Latest).await?;
-            let tree = checkpoint.verify(self.verifier.network(), shard);
-            let tree = tree.with_context(|| format!("log shard {shard} (is network.toml up to date?)"))?;
-            let now = Pinned { shard, checkpoint, tree };
-            witnessed::check(&self.shards, self.verifier.network(), &now).await?;
-            pinned.push(now);
-        }
-        witnessed::check_held(&self.shards, &pinned).await?;
+        let pinned = self.shards.pin().await?;
         let checkpoints = pinned.iter().map(|pinned| pinned.checkpoint.clone()).collect();
         let (scope, permit) = match pinned.first() {
             Some(first) => self.shards.read(first.shard, &AskScope { filter: asked.clone(), checkpoints }).await?,

@@ -10,7 +10,6 @@ mod memory;
 mod output;
 mod pages;
 pub mod viewer;
-mod witnessed;
 
 pub use alibi_records::receipts::Filter;
 pub use batch::{Batch, Entry};

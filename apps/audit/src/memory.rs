@@ -4,15 +4,12 @@ use std::path::{Path, PathBuf};
 
 use alibi_base::{Home, files};
 use alibi_log::calls::Consistency;
-use alibi_log::{Shards, TILE_LEAVES, is_archived};
+use alibi_log::{Pinned, Shards, TILE_LEAVES, is_archived};
 use alibi_records::Network;
 use alibi_records::receipts::Checkpoint;
 use alibi_records::receipts::tree::TreeHead;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-
-use crate::pages::Pinned;
-use crate::witnessed::extends;
 
 const FORMAT: u32 = 1;
 
@@ -74,8 +71,8 @@ impl Memory {
                 continue;
             };
             let whole_tiles = seen.whole_tiles;
-            let has_grown = match extends(shards, network, now, before, whole_tiles).await {
-                Err(why) if is_archived(&why) => extends(shards, network, now, whole_tiles, whole_tiles).await?,
+            let has_grown = match shards.extends(now, before, whole_tiles).await {
+                Err(why) if is_archived(&why) => shards.extends(now, whole_tiles, whole_tiles).await?,
                 other => {
                     checked.push((shard, seen));
                     other?

@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use alibi_log::calls::{self, Cursor, Page, Read};
-use alibi_log::{Filter, Shards};
-use alibi_records::receipts::tree::TreeHead;
-use alibi_records::receipts::{Checkpoint, Circuit, Context, Flaw, Verifier};
+use alibi_log::{Filter, Pinned, Shards};
+use alibi_records::receipts::{Circuit, Context, Flaw, Verifier};
 use alibi_records::snapshot::{SignedHead, SnapshotError, SnapshotId};
 use anyhow::{Context as _, ensure};
 use foldhash::HashMap;
@@ -15,14 +14,6 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::batch::{Batch, Entry, Snapshots, Unchecked};
-
-/// A shard's tree at the moment that an editor fixed for all her reads.
-#[derive(Clone)]
-pub struct Pinned {
-    pub shard: u16,
-    pub checkpoint: Checkpoint,
-    pub tree: TreeHead,
-}
 
 pub struct Pages {
     shards: Shards,

@@ -21,7 +21,7 @@ mod platform;
 pub use alibi_engine::{Bureaus, Event, Flow, Hiding, Offer, Outlook, Profile, Refusal, bureau_names, retrying};
 pub use alibi_prover::DEFAULT_MAX_UNPROVED;
 pub use app::forecast::forecast_problem;
-pub use app::handle::{Client, NoReply, Status, Trip, Unfinished};
+pub use app::handle::{Client, Found, NoReply, Status, Trip, Unfinished};
 pub use app::join::{OldRelays, join, join_anew, join_with};
 pub use app::passphrase;
 pub use app::reporter::{Reporter, Settings, read as read_home_file, write as write_home_file};

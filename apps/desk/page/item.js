@@ -4,7 +4,7 @@ import { byId, call, count, el, size, when } from "../../web/page/web.js";
 import { showDraft } from "./reply.js";
 
 /**
- * @typedef {{unproved: number, unclosed: number, missing: number, is_partial: boolean, is_unanswered: boolean}} Attempts
+ * @typedef {{unproved: number, unclosed: number, missing: number, is_partial: boolean}} Attempts
  * @typedef {{id: string, story: string, sender: string, bureau: string, written_ms: number, files: number, files_bytes: number,
  *   facts: {content: "proved" | "not_known" | "not_proved", attempts: Attempts} | null, flaw: string | null, stranded?: string}} Item
  * @typedef {{path: string, size: number, flaw: string | null}} Listed
@@ -24,13 +24,13 @@ export function factsOf({ facts, flaw }, isBrief = false) {
   /** @type {(tone: string, text: string) => HTMLElement} */
   const badge = (tone, text) => el("span", { className: `badge ${tone}` }, text);
   if (!facts) return [flaw ? badge("bad", "Certificate FAILS") : badge("warn", "No certificate")];
-  const { unproved, unclosed, missing, is_partial, is_unanswered } = facts.attempts;
-  const isOpen = unclosed || missing || is_partial || is_unanswered;
+  const { unproved, unclosed, missing, is_partial } = facts.attempts;
+  const isOpen = unclosed || missing || is_partial;
   const trips = `${isBrief ? unproved.toLocaleString("en") : count(unproved, "round trip")} Unproved`;
   return [
     facts.content === "proved" ? badge("good", "All content Proved")
       : badge("bad", facts.content === "not_known" ? "Content NOT KNOWN to be Proved" : "Content NOT all Proved"),
-    badge(unproved || isOpen ? "warn" : "", isOpen ? `${trips}, and others may have no receipt` : trips),
+    badge(unproved || isOpen ? "warn" : "", isOpen ? `At least ${trips}` : trips),
   ];
 }
 

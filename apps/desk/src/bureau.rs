@@ -11,7 +11,6 @@ use alibi_base::{Peer, PublicKey};
 use alibi_directory::desk::AskInbox;
 use alibi_protocol::mail::{Answer, Ask, Failure, Held, ItemId, Label, MOST_SOUGHT, SPAN_BYTES, Search, Shelf};
 use alibi_protocol::upload::measure;
-use alibi_records::receipts::{ItemMark, SessionId};
 use alibi_rpc::Node;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -66,14 +65,6 @@ impl Bureau {
             held.extend(self.list(Search::Items(some.to_vec())).await?);
         }
         Ok(held)
-    }
-
-    pub async fn attempts_at(&self, item: ItemMark) -> Result<Vec<SessionId>, Unreached> {
-        match self.ask(Ask::Attempts(item)).await {
-            Ok(Answer::Attempts(sessions)) => Ok(sessions),
-            Err(Unreached::Inbox(Failure::NoInbox)) => Ok(Vec::new()),
-            other => Err(other?.into_failure().into()),
-        }
     }
 
     /// Returns once the parcel is in a majority of the stores, and on the endpoint's roll. With no file it is empty.

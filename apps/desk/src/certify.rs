@@ -1,6 +1,5 @@
 //! Getting each item's certificate from the log.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -9,15 +8,14 @@ use alibi_log::calls::{Latest, Refusal};
 use alibi_log::{Locate, Shards, Vouch};
 use alibi_records::Network;
 use alibi_records::footing::Footing;
-use alibi_records::receipts::{Attempts, Checkpoint, ItemMark, MOST_ATTEMPTS, SessionId};
+use alibi_records::receipts::{Attempts, Checkpoint, ItemMark};
 use alibi_records::word::Word;
 use alibi_verify::{Certificate, Listing};
 use anyhow::{Context, ensure};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::bureau::Bureau;
 use crate::folder::Folder;
 use crate::memory::Memory;
 
@@ -30,31 +28,14 @@ const ASK_GAP: Duration = Duration::from_millis(300);
 /// A sender who was cut off brings her last receipts when she next connects. They are looked for during so many days.
 const OPEN_DAYS: u16 = 30;
 
-/// Any bureau may have noted an attempt that broke off before the item went elsewhere.
-pub struct Asked<'a> {
-    pub bureau: &'a Bureau,
-    /// Whether it has or had the item. Only then does the certificate wait until it answers.
-    pub is_holder: bool,
-}
-
-impl Asked<'_> {
-    async fn attempts_at(&self, item: ItemMark) -> anyhow::Result<Vec<SessionId>> {
-        let noted = self.bureau.attempts_at(item);
-        if self.is_holder {
-            return noted.await.with_context(|| format!("cannot ask the bureau {}", self.bureau.name));
-        }
-        Ok(timeout(ANSWER_TIME, noted).await.ok().and_then(Result::ok).unwrap_or_default())
-    }
-}
-
 pub struct Certifier<'a> {
     shards: &'a Shards,
     network: &'a Network,
     memory: &'a Memory,
     /// No other item then waits for the log.
     has_failed: AtomicBool,
-    /// Every item was stored before this wait began, so all share it.
-    closed_by: Instant,
+    /// Every item was stored before this, so all share one wait for their last receipts, and one check that the log is whole.
+    begun: Instant,
     /// Each shard's checkpoint that a cosigner has signed. All items share them, since each was opened before they were read.
     cosigned: OnceCell<Vec<(u16, Checkpoint, u64)>>,
 }
@@ -67,7 +48,7 @@ impl<'a> Certifier<'a> {
             network,
             memory,
             has_failed: AtomicBool::new(false),
-            closed_by: Instant::now() + CLOSING_TIME,
+            begun: Instant::now(),
             cosigned: OnceCell::new(),
         }
     }
@@ -75,7 +56,7 @@ impl<'a> Certifier<'a> {
     /// Writes the certificate in an item's folder, unless one is there that no later one would better.
     ///
     /// `None` if the log has no word on the item, or the editor has removed its list of files.
-    pub async fn certify(&self, folder: &Folder, bureaus: &[Asked<'_>]) -> anyhow::Result<Option<Word>> {
+    pub async fn certify(&self, folder: &Folder) -> anyhow::Result<Option<Word>> {
         let (path, kept) = (folder.path.join(Certificate::FILE), folder.certificate());
         let mut word = kept.as_ref().and_then(|certificate| word_of(certificate, folder));
         // It is still evidence of the attempts that it counts, which the log may since have pruned.
@@ -95,12 +76,11 @@ impl<'a> Certifier<'a> {
         }
         let is_final =
             |word: &Word| word.attempts.is_counted() || word.given_on.0.saturating_sub(word.last_day.0) > OPEN_DAYS;
-        let patience = if word.is_none() { self.closed_by } else { Instant::now() };
+        let patience = if word.is_none() { self.begun + CLOSING_TIME } else { Instant::now() };
         while !word.as_ref().is_some_and(is_final)
             && let Ok(listing) = Listing::read(&folder.path)
-            && let known = self.known_attempts(&listing, bureaus).await?
             && let Some((certificate, newer)) =
-                self.ask(listing, known, folder).await.inspect_err(|_| self.has_failed.store(true, Relaxed))?
+                self.ask(listing, folder).await.inspect_err(|_| self.has_failed.store(true, Relaxed))?
         {
             let fuller = word.as_ref().filter(|word| shows_more(word, &newer));
             if fuller.is_some_and(|word| !shows_more(&newer, word)) {
@@ -117,33 +97,19 @@ impl<'a> Certifier<'a> {
         Ok(word)
     }
 
-    /// Those that she has seen in the log, and those that may have brought the item's bytes to an inbox.
-    async fn known_attempts(&self, listing: &Listing, bureaus: &[Asked<'_>]) -> anyhow::Result<Vec<SessionId>> {
-        let item = ItemMark::new(&listing.statement.sender, listing.statement.item);
-        let mut known = BTreeSet::from_iter(self.memory.attempts_at(item));
-        known.extend(try_join_all(bureaus.iter().map(|asked| asked.attempts_at(item))).await?.into_iter().flatten());
-        Ok(known.into_iter().take(MOST_ATTEMPTS).collect())
-    }
-
-    async fn ask(
-        &self,
-        listing: Listing,
-        known: Vec<SessionId>,
-        folder: &Folder,
-    ) -> anyhow::Result<Option<(Certificate, Word)>> {
+    async fn ask(&self, listing: Listing, folder: &Folder) -> anyhow::Result<Option<(Certificate, Word)>> {
         ensure!(!self.has_failed.load(Relaxed), "the log did not answer for another item");
-        let bytes = listing.files.iter().fold(0_u64, |sum, file| sum.saturating_add(file.size));
-        let least_trips = bytes.div_ceil(alibi_stream::PIECE_BYTES as u64);
-        let call = Vouch { client: listing.statement.sender, item: listing.statement.item, known, least_trips };
+        let (client, item, first_day) =
+            (listing.statement.sender, listing.statement.item, listing.statement.first_day());
+        let sessions_seen = self.memory.sessions_seen(ItemMark::new(&client, item));
+        let call = Vouch { client, item, first_day, age: self.begun.elapsed(), sessions_seen };
         let signed = match timeout(ANSWER_TIME, self.shards.vouch(call)).await.ok().context("the log did not answer")? {
             // Its sender gave its sessions another story.
             Err(why) if why.is::<Refusal>() => None,
             signed => signed?,
         };
         let Some(certificate) = signed.map(|signed| Certificate::new(listing, signed)) else { return Ok(None) };
-        let word = word_of(&certificate, folder);
-        ensure!(word.as_ref().is_none_or(|word| !word.attempts.is_unanswered), "a shard of the log did not answer");
-        Ok(word.map(|word| (certificate, word)))
+        Ok(word_of(&certificate, folder).map(|word| (certificate, word)))
     }
 
     /// No certificate fails for want of this, as no audit does.
@@ -165,16 +131,17 @@ impl<'a> Certifier<'a> {
     }
 }
 
-/// Whether `one` shows anything that `other` does not. A later word may show less, after a prune or a revocation.
+/// Whether `one` shows anything that `other` does not. A later word may show less, after a prune, a loss or a revocation.
 fn shows_more(one: &Word, other: &Word) -> bool {
     let shown = |word: &Word| {
-        let Attempts { sessions, unclosed, proved, unproved, is_exposed, .. } = word.attempts;
+        let Attempts { sessions, unclosed, proved, unproved, is_exposed, doubt, .. } = word.attempts;
         [
             sessions,
             sessions - unclosed,
             proved + unproved,
             unproved,
             is_exposed.into(),
+            doubt.is_none().into(),
             word.sender_name.is_some().into(),
         ]
     };
@@ -182,7 +149,7 @@ fn shows_more(one: &Word, other: &Word) -> bool {
 }
 
 fn word_of(certificate: &Certificate, folder: &Folder) -> Option<Word> {
-    Some(folder.check(certificate).ok()?.word.clone())
+    Some(folder.check(certificate).ok()?.word)
 }
 
 #[cfg(test)]
@@ -203,7 +170,7 @@ mod tests {
             last_day: Day(1),
             given_on: Day(2),
             policy: Default::default(),
-            content_proved: false,
+            since: Day(1),
             attempts,
             circuits: Vec::new(),
             left_out: 0,

@@ -17,7 +17,7 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use crate::bureau::Bureau;
-use crate::certify::{Asked, Certifier};
+use crate::certify::Certifier;
 use crate::desk::{Connection, newsroom};
 use crate::folder::Folder;
 use crate::memory::{self, Memory};
@@ -87,6 +87,8 @@ struct Stock {
     /// Editors' word that they have an item, after the bureau that keeps it.
     fetched: BTreeSet<(String, Label)>,
     silent: BTreeSet<String>,
+    /// Those that have an inbox, and answered.
+    listed: BTreeSet<String>,
 }
 
 impl Desk {
@@ -140,22 +142,16 @@ impl Desk {
         wanted.extend(only_here.map(|id| (id, Copies::new())));
         wanted.iter_mut().for_each(|(_, copies)| copies.retain(|(_, held)| !memory.others.contains(&held.file)));
         wanted.sort_by_key(|(_, copies)| copies.first().map(|(_, held)| held.size));
-        let (certifier, delivered) = (&Certifier::new(shards, &self.network, &memory), &memory.delivered);
+        let certifier = &Certifier::new(shards, &self.network, &memory);
         let takes = wanted.into_iter().map(|(id, copies)| async move {
             let (taken, folder) = (taker.take(id, &copies).await.ok_or(id)?, Folder::new(self, out, id));
             let before = folder.certificate();
-            let confirmed = stock.confirm(&taken, &copies).await;
+            let confirmed = stock.confirm(&taken, &copies, bureaus).await;
             if !taker.has(id) {
                 return Ok((id, confirmed, before, Ok(None), taken, folder));
             }
-            let delivered = delivered.get(&id).map(|it| &it.bureau);
-            let source = if let Ok(Taken::Hers { item, .. }) = &taken { Some(&item.bureau) } else { None };
-            let names = copies.iter().map(|(bureau, _)| &bureau.name).chain(delivered).chain(source);
-            let names = BTreeSet::from_iter(names);
-            let asked =
-                Vec::from_iter(bureaus.iter().map(|it| Asked { bureau: it, is_holder: names.contains(&it.name) }));
             let word = match taker.turn(id).await {
-                Ok(_turn) => certifier.certify(&folder, &asked).await,
+                Ok(_turn) => certifier.certify(&folder).await,
                 Err(why) => Err(why),
             };
             Ok::<_, ItemId>((id, confirmed, before, word, taken, folder))
@@ -238,19 +234,24 @@ impl Stock {
                 _ => self.copies.entry(held.label.id).or_default().push((bureau.clone(), held)),
             }
         }
+        self.listed.insert(bureau.name.clone());
         Ok(())
     }
 
-    /// Leaves her word at each bureau that has the item and lacks that, as one may after a loss.
-    async fn confirm(&self, taken: &anyhow::Result<Taken>, copies: &Copies) -> anyhow::Result<()> {
+    /// Leaves her word at every bureau that lacks it, since its sender may no longer be able to ask the item's own.
+    ///
+    /// Only one that has the item must take it now. The next fetch tries the others again.
+    async fn confirm(&self, taken: &anyhow::Result<Taken>, copies: &Copies, all: &[Arc<Bureau>]) -> anyhow::Result<()> {
         let Ok(Taken::Hers { item, fetched: Some(shelf), .. }) = taken else { return Ok(()) };
         let label = Label { kind: Kind::Fetched, id: item.id, shelf: *shelf };
-        for (bureau, _) in copies {
-            if !self.fetched.contains(&(bureau.name.clone(), label)) {
-                bureau.put(&item.story, label, None).await?;
-            }
-        }
-        Ok(())
+        let lacks = |bureau: &&Arc<Bureau>| {
+            self.listed.contains(&bureau.name) && !self.fetched.contains(&(bureau.name.clone(), label))
+        };
+        let puts = all.iter().filter(|_| !copies.is_empty()).filter(lacks).map(async |bureau| {
+            let put = bureau.put(&item.story, label, None).await;
+            if copies.iter().any(|(holder, _)| holder.name == bureau.name) { put } else { Ok(()) }
+        });
+        join_all(puts).await.into_iter().collect()
     }
 
     /// A parcel does not show whom it is sealed to, so only their number can show that one is gone.

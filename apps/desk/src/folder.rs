@@ -102,7 +102,7 @@ impl Folder {
 
     /// That of its certificate, if it has one that holds.
     pub fn word(&self) -> Option<Word> {
-        Some(self.check(&self.certificate()?).ok()?.word.clone())
+        Some(self.check(&self.certificate()?).ok()?.word)
     }
 
     /// The facts of a word that was checked, unless the operator has disowned an anchor that it rests on.
@@ -115,7 +115,7 @@ impl Folder {
     pub fn certified<T>(&self, read: impl FnOnce(Certified, Facts) -> T) -> anyhow::Result<T> {
         let certificate = self.certificate().context("The item has no certificate")?;
         let certified = self.check(&certificate).context(FAILS)?;
-        self.facts(certified.word).map(|facts| read(certified, facts))
+        self.facts(&certified.word).map(|facts| read(certified, facts))
     }
 
     /// Fails where `alibi verify --file` would. Otherwise it gives the path in the item that `find` has found.

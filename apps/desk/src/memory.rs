@@ -8,7 +8,7 @@ use alibi_log::{Filter, Shards};
 use alibi_protocol::mail::ItemId;
 use alibi_protocol::upload::UploadId;
 use alibi_records::receipts::tree::TreeHead;
-use alibi_records::receipts::{Day, ItemMark, MOST_ATTEMPTS, SessionId, story_key};
+use alibi_records::receipts::{Day, ItemMark, SessionId, story_key};
 use alibi_records::word::Word;
 use anyhow::Context;
 use futures_util::future::join_all;
@@ -97,8 +97,8 @@ impl Memory {
         twice::write(&desk.data.join(FILE), self)
     }
 
-    pub fn attempts_at(&self, item: ItemMark) -> Vec<SessionId> {
-        self.attempts.get(&item).into_iter().flat_map(BTreeMap::keys).copied().take(MOST_ATTEMPTS).collect()
+    pub fn sessions_seen(&self, item: ItemMark) -> u64 {
+        self.attempts.get(&item).map_or(0, BTreeMap::len) as u64
     }
 
     pub fn times_delivered(&self, id: ItemId) -> usize {
@@ -110,7 +110,7 @@ impl Memory {
     pub fn outdates(&self, word: &Word) -> bool {
         self.attempts.get(&ItemMark::new(&word.sender, word.item)).is_some_and(|known| {
             let is_later = |day: &Day| *day > word.given_on.max(word.last_day);
-            known.len().min(MOST_ATTEMPTS) as u64 > word.attempts.sessions || known.values().any(is_later)
+            known.len() as u64 > word.attempts.sessions || known.values().any(is_later)
         })
     }
 

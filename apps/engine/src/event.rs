@@ -1,14 +1,17 @@
 //! What a client is offered, and what it tells of each offer.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_onion::CHUNK_BYTES;
 use alibi_proof::{Timing, Timings, Verdict};
+use alibi_protocol::Findings;
 use alibi_protocol::advice::Forecast;
 use alibi_protocol::service::{Reply, Request};
 use alibi_protocol::streams::{ENVELOPE_BYTES, PIECE_BYTES};
-use alibi_records::receipts::{Attempts, ClaimId};
+use alibi_records::receipts::ClaimId;
+use alibi_records::word::KeyStart;
 use serde::{Deserialize, Serialize};
 
 use crate::Refusal;
@@ -57,8 +60,8 @@ pub enum Event {
     Saved { tag: Option<u64>, id: ClaimId, verdict: Verdict },
     /// An idle stream has something to fetch.
     Bell { stream: u64 },
-    /// What the log has of her other sessions for this one's item, once that was asked for.
-    Attempts(Attempts),
+    /// The answer to an inquiry, and the anchors that have timed this session's item in its Proved round trips.
+    Findings(Box<Findings>, BTreeSet<KeyStart>),
     /// Her streams should size their round trips anew.
     Flow(Flow),
     /// The answer for a client whose purpose is a forecast.

@@ -8,7 +8,7 @@ use alibi_base::{BadInput, Identity, Private};
 use alibi_proof::{Point, Policy, Timing};
 use alibi_protocol::advice::Purpose;
 use alibi_protocol::{Bureau, Contacts};
-use alibi_records::receipts::{ItemTag, SessionId};
+use alibi_records::receipts::{Day, ItemTag};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone)]
@@ -31,11 +31,11 @@ pub struct Profile {
     /// The Unproved round trips after which the whole session sends no more.
     pub stop_after: Option<u32>,
     pub story: Option<String>,
-    /// The file that the session carries, by which the log can later find it among the attempts at that. Such a
-    /// session must carry no content but its upload, since audits rely on that one's keys.
+    /// The file that the session carries, by which the log can later find it among the attempts at that. Such a session must
+    /// carry content only in keyed pieces, and let a key leave only once the log has saved its piece's round trip as Proved.
     pub item: Option<ItemTag>,
-    /// The last attempt at that.
-    pub last_attempt: Option<SessionId>,
+    /// That item's. The log opens no session for it before this day.
+    pub first_day: Day,
     /// The address to send from, if one socket serves many. With `None`, the driver watches the machine's network.
     pub local_ip: Option<Private<IpAddr>>,
 }

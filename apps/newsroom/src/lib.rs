@@ -2,6 +2,7 @@
 //!
 //! It uses only the public API of `alibi-client`, as any other program may.
 
+pub mod disownings;
 pub mod loan;
 pub mod mail;
 pub mod transfer;

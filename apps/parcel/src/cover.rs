@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{MAX_FILES_BYTES, MAX_MESSAGE_BYTES, MESSAGE, Unopened, keys, names};
 
-pub(crate) const PURPOSE: &str = "alibi parcel 1";
+pub(crate) const PURPOSE: &str = "alibi parcel 2";
+/// That of releases up to 0.8.0. Their covers lack the first byte, which says that the statement has no origin.
+const RELEASED_PURPOSE: &str = "alibi parcel 1";
 /// Ends every parcel. The last byte is the format's version.
 pub(crate) const MARK: &[u8; 12] = b"alibiparcel\x01";
 
@@ -106,12 +108,13 @@ impl Cover {
     /// Takes what was inside the seal.
     pub(crate) fn check(opened: &[u8]) -> Result<Self, Unopened> {
         let (signature, text) = opened.split_first_chunk().ok_or(Unopened::Malformed)?;
-        let cover: Self = codec::decode(text).or(Err(Unopened::Malformed))?;
-        let statement = &cover.contents.statement;
-        let is_signed = statement.sender.verifies(PURPOSE, text, &Signature(*signature)) && statement.is_signed();
-        if !is_signed {
-            return Err(Unopened::Forged);
-        }
+        let forms = [(PURPOSE, codec::decode(text)), (RELEASED_PURPOSE, codec::decode(&[&[0], text].concat()))];
+        let mut readings = forms.into_iter().filter_map(|(purpose, cover)| Some((purpose, cover.ok()?))).peekable();
+        readings.peek().ok_or(Unopened::Malformed)?;
+        let is_signed = |(purpose, Self { contents: Contents { statement, .. }, .. }): &(&str, Self)| {
+            statement.sender.verifies(purpose, text, &Signature(*signature)) && statement.is_signed()
+        };
+        let (_, cover) = readings.find(is_signed).ok_or(Unopened::Forged)?;
         if cover.contents.is_well_formed() { Ok(cover) } else { Err(Unopened::Malformed) }
     }
 

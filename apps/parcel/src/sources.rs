@@ -21,7 +21,6 @@ pub struct Sources {
 }
 
 struct Walk {
-    as_text: fn(&OsStr) -> String,
     take_file: names::Take,
     files: Vec<(String, PathBuf)>,
     entries: usize,
@@ -68,31 +67,20 @@ impl Sources {
 
     /// Takes files, pipes, and folders with all that is in them. No file is read yet.
     pub fn gather(message: Vec<u8>, paths: &[PathBuf], home: &Home) -> Result<Self, BadInput> {
-        Self::gather_by(name_as_text, names::take_keeping, message, paths, home)
+        Self::gather_by(names::take_keeping, message, paths, home)
     }
 
     /// The same files for an archive, in which the second of one name is numbered.
     pub fn gather_for_archive(paths: &[PathBuf], home: &Home) -> Result<Self, BadInput> {
-        Self::gather_by(name_as_text, names::take, Vec::new(), paths, home)
+        Self::gather_by(names::take, Vec::new(), paths, home)
     }
 
-    /// The same files, with the names that release 0.7.0 gave them.
-    pub fn gather_as_released(paths: &[PathBuf], home: &Home) -> Result<Self, BadInput> {
-        Self::gather_by(|name| name.to_string_lossy().into(), names::take, Vec::new(), paths, home)
-    }
-
-    fn gather_by(
-        as_text: fn(&OsStr) -> String,
-        take_file: names::Take,
-        message: Vec<u8>,
-        paths: &[PathBuf],
-        home: &Home,
-    ) -> Result<Self, BadInput> {
+    fn gather_by(take_file: names::Take, message: Vec<u8>, paths: &[PathBuf], home: &Home) -> Result<Self, BadInput> {
         check_message(&message)?;
         let message =
             String::from_utf8(message).or(Err(BadInput::new("the message is not UTF-8 text; send it as a file")))?;
         let (mut walk, mut taken) =
-            (Walk { as_text, take_file, files: Vec::new(), entries: 0, bytes: 0, paths_bytes: 0 }, HashSet::new());
+            (Walk { take_file, files: Vec::new(), entries: 0, bytes: 0, paths_bytes: 0 }, HashSet::new());
         for path in paths {
             let blame = |why| files::blame(path, why);
             let named = if path.file_name().is_some() { path.clone() } else { path.canonicalize().map_err(blame)? };
@@ -113,7 +101,7 @@ impl Sources {
 impl Walk {
     fn name(&mut self, given: &OsStr, about: &Metadata, taken: &mut HashSet<String>) -> String {
         let take = if about.is_dir() { names::take } else { self.take_file };
-        let name = take(&(self.as_text)(given), taken);
+        let name = take(&name_as_text(given), taken);
         self.entries += name.matches('/').count();
         name
     }

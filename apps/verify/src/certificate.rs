@@ -9,8 +9,8 @@ use alibi_base::{BadInput, files};
 use alibi_proof::{Borders, Reason};
 use alibi_records::footing::Footing;
 use alibi_records::item::{Listed, Statement};
-use alibi_records::receipts::{Attempts, Checkpoint, Content, Cosigners, Day, Link};
-use alibi_records::word::{KeyStart, SignedWord, Word, Worst};
+use alibi_records::receipts::{Attempts, Checkpoint, Content, Cosigners, Doubt, Link};
+use alibi_records::word::{Fall, SignedWord, Word, Worst, released};
 use alibi_records::{Disowned, Network};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,8 @@ use serde::{Deserialize, Serialize};
 use crate::Contents;
 use crate::times::{describe_stage, name_stages};
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
+const RELEASED_FORMAT: u32 = 1;
 
 /// `files.json`: what an item holds.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,19 +32,28 @@ pub struct Listing {
 /// `certificate.json`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Certificate {
+pub struct Certificate<W = LogsWord> {
     certificate: u32,
     statement: Statement,
-    log: SignedWord,
+    log: W,
     /// `None` if no cosigner had signed.
     cosigned: Option<Footing>,
     /// A list that does not fit is left to the [`Listing`].
     files: Option<Vec<Listed>>,
 }
 
+/// A certificate's format says which it has.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[serde(untagged)]
+pub enum LogsWord {
+    Present(SignedWord),
+    Released(released::SignedWord),
+}
+
 /// A certificate whose signatures and inequalities hold.
 pub struct Certified<'a> {
-    pub word: &'a Word,
+    /// With any doubt that comes of comparing it with its sender's statement.
+    pub word: Word,
     /// One whose tree has the item. Its cosignatures are left to [`Self::require`].
     pub checkpoint: Option<&'a Checkpoint>,
     certificate: &'a Certificate,
@@ -67,10 +77,8 @@ pub enum Uncertified {
     NoCheckpoint,
     #[error("too few cosigners have signed its checkpoint: it lacks {0}")]
     NotCosigned(String),
-    #[error("it rests on {0}")]
-    Disowned(String),
-    #[error("it does not list all of its anchors, and so may rest on {0}")]
-    MayBeDisowned(String),
+    #[error(transparent)]
+    Disowned(Fall),
 }
 
 impl Listing {
@@ -87,7 +95,8 @@ impl Certificate {
     pub const MOST_BYTES: usize = 32_000;
 
     pub fn new(Listing { statement, files }: Listing, log: SignedWord) -> Self {
-        Self { certificate: FORMAT, statement, log, cosigned: None, files: Some(files) }.fitted()
+        Self { certificate: FORMAT, statement, log: LogsWord::Present(log), cosigned: None, files: Some(files) }
+            .fitted()
     }
 
     pub fn with(self, footing: Footing) -> Self {
@@ -112,15 +121,26 @@ impl Certificate {
     pub fn read(bytes: &[u8]) -> Result<Option<Self>, BadInput> {
         let Ok(text) = str::from_utf8(bytes) else { return Ok(None) };
         let format = from_json::<serde_json::Value>(text).ok().and_then(|json| json.get("certificate").cloned());
-        let read = |format| match format == FORMAT {
-            true => from_json(text),
-            false => Err(BadInput(format!("this version reads only certificates of format {FORMAT}"))),
+        let read = |format| match format {
+            _ if format == FORMAT => Self::read_as(text, LogsWord::Present),
+            _ if format == RELEASED_FORMAT => Self::read_as(text, LogsWord::Released),
+            _ => Err(BadInput(format!("this version reads only certificates of formats up to {FORMAT}"))),
         };
         format.map(read).transpose()
     }
 
+    fn read_as<W: DeserializeOwned>(text: &str, kind: fn(W) -> LogsWord) -> Result<Self, BadInput> {
+        let Certificate::<W> { certificate, statement, log, cosigned, files } = from_json(text)?;
+        Ok(Self { certificate, statement, log: kind(log), cosigned, files })
+    }
+
     pub fn check(&self, network: &Network, disowned: Option<&Disowned>) -> Result<Certified<'_>, Uncertified> {
-        let (word, statement) = (self.log.verify(network).ok_or(Uncertified::NotTheLogs)?, &self.statement);
+        let statement = &self.statement;
+        let word = match &self.log {
+            LogsWord::Present(signed) => signed.verify(network).map(|word| held_to(statement, word.clone())),
+            LogsWord::Released(signed) => signed.verify(network).filter(|_| statement.origin.is_none()),
+        };
+        let word = word.ok_or(Uncertified::NotTheLogs)?;
         if !statement.is_signed() {
             return Err(Uncertified::NotTheSenders);
         }
@@ -130,21 +150,27 @@ impl Certificate {
         if self.files.as_ref().is_some_and(|files| !statement.lists(files)) {
             return Err(Uncertified::OtherFiles);
         }
-        word.circuits.iter().try_for_each(|worst| judge(word, worst)).map_err(Uncertified::Unproved)?;
-        let checkpoint = self.cosigned.as_ref().map(|it| it.check(word, network).ok_or(Uncertified::NotInCheckpoint));
+        word.circuits.iter().try_for_each(|worst| judge(&word, worst)).map_err(Uncertified::Unproved)?;
+        let checkpoint = self.cosigned.as_ref().map(|it| it.check(&word, network).ok_or(Uncertified::NotInCheckpoint));
         let checkpoint = checkpoint.transpose()?;
-        heed_disowned(word, disowned).map(|()| Certified { word, checkpoint, certificate: self })
+        heed_disowned(&word, disowned).map(|()| Certified { word, checkpoint, certificate: self })
     }
+}
+
+/// The log knows an item's policy and first day only from the sessions that it has. Its sender's statement has the last word.
+fn held_to(statement: &Statement, mut word: Word) -> Word {
+    if word.since > statement.first_day() {
+        (word.attempts, word.rests_on) = (word.attempts.doubting(Doubt::Loss), None);
+    }
+    if statement.origin.is_some_and(|origin| !origin.has_policy(&word.policy)) {
+        word.attempts = word.attempts.doubting(Doubt::OtherTerms);
+    }
+    word
 }
 
 /// Fails if the log's word rests on an anchor that the operator has disowned, perhaps after the word was given.
 pub fn heed_disowned(word: &Word, disowned: Option<&Disowned>) -> Result<(), Uncertified> {
-    let objection = disowned.and_then(|list| match word.anchors() {
-        Some(all) => list.find(word.last_day, |key| all.contains(&KeyStart::of(key))).map(Uncertified::Disowned),
-        // A session may send on the day after its last record.
-        None => list.find(Day(word.last_day.0.saturating_add(1)), |_| true).map(Uncertified::MayBeDisowned),
-    });
-    objection.map_or(Ok(()), Err)
+    disowned.and_then(|list| word.grounds().fall(list)).map_or(Ok(()), |fall| Err(Uncertified::Disowned(fall)))
 }
 
 /// Redoes the inequality, under the borders of its day and under the newest.
@@ -183,13 +209,13 @@ pub fn describe_facts(content: Content, attempts: &Attempts) -> String {
         Content::NotKnown => "content NOT KNOWN to be Proved",
         Content::NotProved => "content NOT all Proved",
     };
-    let rest = if attempts.is_counted() { "" } else { ", and others may have no receipt" };
-    format!("{content}; {} round trips Unproved{rest}", attempts.unproved)
+    let bound = if attempts.is_counted() { "" } else { "at least " };
+    format!("{content}; {bound}{} round trips Unproved", attempts.unproved)
 }
 
 impl fmt::Display for Certified<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Word { sender, first_day, last_day, given_on, policy, attempts, .. } = self.word;
+        let Word { sender, first_day, last_day, given_on, policy, attempts, .. } = &self.word;
         let name = self.word.sender_name.as_ref().map_or("a former reporter".into(), |name| format!("{name:?}"));
         writeln!(f, "Sender     {name}, with the key {sender}")?;
         writeln!(f, "Story      {:?}", self.certificate.statement.story)?;
@@ -197,10 +223,16 @@ impl fmt::Display for Certified<'_> {
         writeln!(f, "Sent       {first_day} to {last_day}")?;
         writeln!(f, "Policy     {}", alibi_places::describe(policy).replace(char::is_control, " "))?;
         writeln!(f, "Attempts   {} by {given_on}, with {} round trips Proved", attempts.sessions, attempts.proved)?;
-        if let Some(day) = attempts.founded {
-            writeln!(f, "           The witnesses were founded anew on {day}, so one from before that may be lacking")?;
+        if matches!(self.certificate.log, LogsWord::Released(_)) {
+            writeln!(
+                f,
+                "           It is of format {RELEASED_FORMAT}, and covers only the attempts that were on record then"
+            )?;
         }
         writeln!(f, "Verdict    {}", describe_facts(self.word.content(), attempts))?;
+        if let Some(doubt) = attempts.doubt.filter(|_| !attempts.is_exposed) {
+            writeln!(f, "           That is because {doubt}")?;
+        }
         for Worst { way, receipts, slowest, .. } in &self.word.circuits {
             let (timing, link) = (way.timing.name(), if way.link == Link::Tcp { ", over TCP" } else { "" });
             writeln!(

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use alibi_base::PublicKey;
 use alibi_proof::{Country, Reason, Verdict};
 use alibi_records::receipts::{
-    Body, Circuit, Claim, ClaimId, Content, Context, Day, FIRST_LENT_OPENING, Filter, IdStart, ItemMark, Lineage,
-    SessionId, Shift, UNKNOWN_COUNT, same_story,
+    Body, Circuit, Claim, ClaimId, Content, Context, Day, FIRST_LENT_OPENING, Filter, ItemMark, SessionId, Shift,
+    UNKNOWN_COUNT, same_story,
 };
 use foldhash::HashMap;
 
@@ -52,8 +52,9 @@ struct Session {
     reporter: PublicKey,
     story: Option<String>,
     item: Option<ItemMark>,
-    /// The attempt at that before this one.
-    previous: Option<IdStart>,
+    /// That item's. With none, it may have had attempts on any day.
+    first_day: Option<Day>,
+    needs_every_receipt: bool,
     receipts: Standing<Kind>,
     /// An honest client signs one.
     counts: BTreeSet<u64>,
@@ -182,7 +183,8 @@ impl Tally {
                 reporter: circuit.context().session.client,
                 story: circuit.context().session.story.clone(),
                 item,
-                previous: circuit.context().session.lineage().and_then(Lineage::previous),
+                first_day: circuit.context().session.first_day,
+                needs_every_receipt: circuit.context().needs_every_receipt(),
                 receipts,
                 counts,
                 opened,
@@ -242,12 +244,11 @@ impl Tally {
             }
         }
         let is_log_whole = !report.faults.keys().any(|fault| fault.may_hide_receipts());
-        let attempts = BTreeSet::from_iter(sessions.iter().filter_map(|(id, it)| Some((it.item?, IdStart::of(id)))));
         let mut items = BTreeMap::new();
         for (item, session) in sessions.iter().filter_map(|(_, session)| Some((session.item?, session))) {
             let (content, has_proof) = items.entry(item).or_insert((Content::Proved, false));
-            let has_previous = session.previous.is_none_or(|previous| attempts.contains(&(item, previous)));
-            *content = session.content().given(has_previous).min(*content);
+            // An earlier attempt may lie before the days that were read.
+            *content = session.content().given(report.scope.from <= session.first_day).min(*content);
             *has_proof |= session.receipts.counts().any(|(kind, _)| kind.is_proved);
         }
         let is_proved = |(content, has_proof): &&(Content, bool)| content.given(*has_proof && is_log_whole).is_proved();
@@ -337,7 +338,10 @@ impl Session {
 
     fn content(&self) -> Content {
         let is_whole = self.counts.first().is_some_and(|&count| self.last() < Some(count)) && self.gaps().is_empty();
-        Content::of(self.receipts.counts().any(|(kind, _)| !kind.leaves_content_proved()), is_whole)
+        Content::of(
+            self.receipts.counts().any(|(kind, _)| !kind.leaves_content_proved()),
+            is_whole || !self.needs_every_receipt,
+        )
     }
 
     /// The first and last number of each stretch that has no receipt.

@@ -52,17 +52,6 @@ struct State {
     is_spoiled: bool,
 }
 
-/// Waits until a store has notes of attempts at so many items, since no upload waits for those.
-#[track_caller]
-pub fn await_noted(store: &std::path::Path, items: usize) {
-    let is_note = |note: std::fs::DirEntry| !note.file_name().as_encoded_bytes().starts_with(b".");
-    super::eventually("the attempts are noted", || {
-        let folders = store.join("attempts").read_dir().into_iter().flatten().flatten();
-        let noted = folders.filter(|it| it.path().read_dir().unwrap().flatten().any(is_note)).count();
-        (noted >= items).then_some(()).ok_or(noted)
-    });
-}
-
 impl Gate {
     /// It starts shut.
     pub fn start(address: &str, inbox: String) -> Self {

@@ -359,7 +359,17 @@ impl Drop for Network {
 
 /// Builds `syncs.c` in this folder.
 pub fn sync_teller(folder: &Path) -> PathBuf {
-    let (source, preload) = (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/restore/syncs.c"), folder.join("syncs.so"));
-    assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&preload).status().unwrap().success());
-    preload
+    preload(folder, "restore/syncs.c")
+}
+
+/// What to set for a command whose date is to be so many days ahead.
+pub fn days_ahead(folder: &Path, days: u16) -> [(&'static str, String); 2] {
+    [("LD_PRELOAD", preload(folder, "log/date.c").display().to_string()), ("DAYS_AHEAD", days.to_string())]
+}
+
+fn preload(folder: &Path, source: &str) -> PathBuf {
+    let source = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests")).join(source);
+    let built = folder.join(source.file_name().unwrap()).with_extension("so");
+    assert!(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&built, &source]).status().unwrap().success());
+    built
 }

@@ -2,23 +2,15 @@
 
 use std::fs;
 use std::process::Command;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use alibi_inbox::roll::Condition::{Unread, Whole};
-use alibi_protocol::mail::{Answer, Ask, ItemMark, SessionId};
 use rustix::process::Signal;
-use tokio::io::AsyncWriteExt;
-use tokio::net::{TcpListener, TcpStream};
 
-use crate::common::gate::await_noted;
 use crate::common::{Network, THIS_BUILD, eventually};
 use crate::load::{Load, file, message, noise};
 use crate::{PORT, await_copies, await_whole, bucket_at, call_roll, lose, site, start};
 
 const S3_PORT: u16 = 8333;
-/// Two servers at once cannot have one port, whatever their addresses.
-const OTHER_S3_PORT: u16 = 8353;
 const VERSIONED_S3_PORT: u16 = 8373;
 
 /// The first write makes the bucket.
@@ -108,51 +100,4 @@ fn a_bucket_keeps_no_version_or_part_of_what_the_inbox_or_the_archive_removes() 
         };
         assert_eq!(paths.map(has), [false, false, false, true, true], "{listed}");
     }
-}
-
-/// Passes each connection on, and counts the listings of notes that are asked for.
-async fn count_listings(listener: TcpListener, server: String, count: Arc<AtomicUsize>) {
-    while let Ok((client, _)) = listener.accept().await {
-        let (server, count) = (server.clone(), count.clone());
-        tokio::spawn(async move {
-            let (mut asks, mut to_client) = client.into_split();
-            let (mut answers, mut to_server) = TcpStream::connect(server).await?.into_split();
-            tokio::spawn(async move { tokio::io::copy(&mut answers, &mut to_client).await });
-            let mut ask = Vec::with_capacity(1 << 16);
-            while tokio::io::AsyncReadExt::read_buf(&mut asks, &mut ask).await? > 0 {
-                count.fetch_add(String::from_utf8_lossy(&ask).matches("prefix=attempts").count(), Relaxed);
-                to_server.write_all(&ask).await?;
-                ask.clear();
-            }
-            std::io::Result::Ok(())
-        });
-    }
-}
-
-#[test]
-#[ignore = "needs SeaweedFS"]
-fn a_backup_gets_a_buckets_notes_of_attempts_without_a_request_for_each() {
-    const ITEMS: usize = 40;
-    let (mut site, runtime, listings) = (site(""), tokio::runtime::Runtime::new().unwrap(), Arc::default());
-    let listener = runtime.block_on(TcpListener::bind((site.ip, 0))).unwrap();
-    fs::write(site.path("stores.toml"), bucket_at(&listener.local_addr().unwrap().to_string())).unwrap();
-    runtime.spawn(count_listings(listener, site.address(OTHER_S3_PORT), Arc::clone(&listings)));
-    start_server(&mut site, OTHER_S3_PORT);
-    start(&mut site, "a", PORT);
-    await_whole(&site, &[]);
-    for item in 0..ITEMS as u8 {
-        let ask = Ask::NoteAttempt((ItemMark([item; 16]), SessionId([1; 16])));
-        let note =
-            async || alibi_inbox::mail::ask_for_editor(TcpStream::connect(site.address(PORT)).await?, &ask).await;
-        eventually("it is noted", || runtime.block_on(note()).ok().filter(|it| *it == Answer::Noted).ok_or(()));
-    }
-    fs::remove_dir_all(site.path("a/attempts")).unwrap();
-
-    let asked = eventually("a backup succeeds", || {
-        listings.store(0, Relaxed);
-        let ran = site.run(&["inbox", "backup", "--folder", "a", "--stores", "stores.toml", "--to", "copy"]);
-        (ran.code == Some(0)).then(|| listings.load(Relaxed)).ok_or(ran)
-    });
-    await_noted(&site.path("copy"), ITEMS);
-    assert!((1..ITEMS).contains(&asked), "{asked}");
 }

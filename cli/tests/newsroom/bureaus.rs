@@ -6,10 +6,21 @@ use crate::Newsroom;
 use crate::common::own_ip;
 use crate::losses::add_endpoint;
 
+/// A country that only a [wide](with_wide_lyon) bureau touches.
+pub const BESIDE_LYON: &str = "US";
+
 pub fn with_lyon() -> Newsroom {
+    with_lyon_as("")
+}
+
+pub fn with_wide_lyon() -> Newsroom {
+    with_lyon_as("radius_m = 6_000_000")
+}
+
+fn with_lyon_as(site: &str) -> Newsroom {
     let (mut room, inbox) = (Newsroom::start(), format!("{}:7801", own_ip()));
     room.network.spawn("lyon", &["inbox", "--folder", "lyon", "--listen", &inbox]);
-    add_endpoint(&mut room.network, "lyon", &format!("services.inbox.address = {inbox:?}"));
+    add_endpoint(&mut room.network, "lyon", &format!("{site}\nservices.inbox.address = {inbox:?}"));
     room
 }
 

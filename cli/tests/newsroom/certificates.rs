@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use alibi_base::{Hash, Home, Identity, files};
@@ -11,12 +12,13 @@ use alibi_client::{Client, Reporter};
 use alibi_newsroom::transfer::Line;
 use alibi_newsroom::transfer::upload::Upload;
 use alibi_records::receipts::tree::TreeHead;
+use alibi_records::word::Fall;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
 use serde_json::Value;
 
 use crate::bureaus::with_lyon;
-use crate::common::gate::{Gate, await_noted};
+use crate::common::gate::Gate;
 use crate::common::{LOG_PORTS, WITNESS};
 use crate::{Newsroom, STORY, noise};
 
@@ -119,45 +121,13 @@ fn a_later_attempt_reopens_a_certificate() {
     assert!(verified.out.contains(&format!("Attempts   {again} by")), "{verified:?}");
 }
 
-const NOTES: [&str; 3] = ["site/a/attempts", "site/b/attempts", "site/c/attempts"];
-
-/// An item whose first attempt the log and the witnesses have lost, and its facts once its attempts are as wanted.
-/// These folders are lost too.
-fn resumed_after_a_loss(lost: &[&str], is_wanted: fn(&Value) -> bool) -> (Newsroom, String, Value) {
-    let mut room = Newsroom::start();
-    let listed = room.move_inbox();
-    let gate = Gate::start(&listed, room.inbox.clone());
-    room.run("admin backup backup").ok();
-    fs::write(room.path("film"), noise(1, 300_000)).unwrap();
-    let item = room.seal("film");
-    room.network.spawn("outbox", &["outbox", "--home", "ana"]);
-    gate.pass(3);
-    await_notes(&room);
-    room.network.kill("outbox");
-    lose_every_attempt(&mut room, lost);
-
-    gate.open();
-    room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"].is_object());
-    let facts = facts_once(&room, is_wanted);
-    (room, item, facts)
-}
-
-fn only_the_lost_are_unclosed(attempts: &Value) -> bool {
-    attempts["unclosed"] == attempts["lost"]
-}
-
-fn await_notes(room: &Newsroom) {
-    ["site/a", "site/b", "site/c"].iter().for_each(|store| await_noted(&room.path(store), 1));
-}
-
-/// Restores the log from `backup` beside a blank witness, and deletes these folders.
-fn lose_every_attempt(room: &mut Newsroom, lost: &[&str]) {
+/// Restores the log from `backup` beside a blank witness.
+fn lose_every_attempt(room: &mut Newsroom) {
     // The endpoint or her next command would bring the log any receipt that was still unsaved.
     room.network.kill("endpoint-7400");
     for file in crate::files_under(&room.path("ana/data")) {
         file.extension().filter(|it| *it == "commits").into_iter().for_each(|_| fs::remove_file(&file).unwrap());
     }
-    lost.iter().for_each(|folder| fs::remove_dir_all(room.path(folder)).unwrap());
     LOG_PORTS.iter().for_each(|port| room.network.kill(&format!("log-{port}")));
     room.network.kill(WITNESS);
     let witness = Home::new(room.network.home_of(WITNESS));
@@ -168,73 +138,91 @@ fn lose_every_attempt(room: &mut Newsroom, lost: &[&str]) {
     room.network.start_node("endpoint-7400");
 }
 
-/// The only item's facts, once no receipt is missing and its attempts are as wanted.
+/// The only item's facts at the desk, once its attempts are as wanted.
 fn facts_once(room: &Newsroom, is_wanted: impl Fn(&Value) -> bool) -> Value {
     let fetched = room.until("desk fetch --home edna --out edna-items", |told| {
         room.run("doctor --home ana");
         let attempts = &told["items"][0]["facts"]["attempts"];
-        attempts["missing"] == 0 && is_wanted(attempts)
+        attempts.is_object() && is_wanted(attempts)
     });
     fetched["items"][0]["facts"].clone()
 }
 
-/// A stored item of this size whose attempt is lost with these folders and her record. It is offered again as by a sender on
-/// 0.7.0, whose session names no attempt, and gives its count whatever the inbox had. The log hears of no delivery.
-fn offered_again_as_released(bytes: usize, lost: &[&str]) -> (Newsroom, String, Value) {
-    let mut room = Newsroom::start();
-    room.run("admin backup backup").ok();
-    fs::write(room.path("film"), noise(1, bytes)).unwrap();
-    let item = room.seal("film");
-    room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"].is_object());
-    await_notes(&room);
-    lose_every_attempt(&mut room, &[lost, &["ana/uploads"]].concat());
-    room.run_until("doctor --home ana", |ran| ran.code == Some(0));
-
-    let (folder, ana) =
-        (room.path(&format!("ana/outbox/{item}")), Reporter::open(Home::new(room.path("ana"))).unwrap());
-    let entry: Value = files::read_toml(&folder.join("entry.toml")).unwrap();
-    let mut profile = ana.profile(Default::default(), Some(STORY.into())).unwrap();
-    profile.item = Some(entry["tag"].as_str().unwrap().parse().unwrap());
-    let mut parcels = crate::files_under(&folder);
-    parcels.retain(|path| path.file_name().unwrap().as_encoded_bytes().starts_with(b"item-"));
-    let upload = Upload::prepare(&parcels, &ana, &mut profile, "inbox".into()).unwrap();
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let line = Line::new(Client::start(&ana, profile).unwrap());
-        upload.send(&line, |_| {}).await.unwrap();
-        line.close(Duration::from_secs(60)).await.1.unwrap();
+/// Sends the only item, and returns its sender's facts once the log has spoken.
+fn send_to_the_end(room: &Newsroom, options: &str) -> Value {
+    let has_support = |entry: &PathBuf| fs::read_to_string(entry).is_ok_and(|text| text.contains("[state.support"));
+    let mut told = room.until(&format!("outbox --home ana{options}"), |_| {
+        crate::files_under(&room.path("ana/outbox")).iter().any(has_support)
     });
-    let facts = facts_once(&room, only_the_lost_are_unclosed);
-    (room, item, facts)
+    told["items"][0]["state"]["facts"].take()
 }
 
-#[test]
-fn an_item_is_not_proved_if_its_receipts_are_too_few_to_have_carried_it() {
-    let (room, item, facts) = offered_again_as_released(3_000_000, &NOTES);
-    assert!(facts["content"] == "not_known" && facts["attempts"]["unclosed"] == 0, "{facts}");
+/// Checks that neither its sender, the desk nor `verify` takes the only item for Proved.
+#[track_caller]
+fn is_in_doubt_for_a_loss(room: &Newsroom, item: &str, senders: &Value) {
+    let facts = facts_once(room, |_| true);
+    assert!(senders["content"] == "not_known" && senders["is_count_whole"] == false, "{senders}");
+    assert!(facts["content"] == "not_known" && facts["attempts"]["doubt"] == "loss", "{facts}");
     room.run(&format!("verify edna-items/{item}/certificate.json --network edna/network.toml")).fails(1, "NOT KNOWN");
 }
 
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_small_item_from_a_sender_on_release_0_7_is_not_proved_if_no_inbox_noted_its_lost_attempt() {
-    assert!(offered_again_as_released(100, &NOTES).2["content"] == "not_known", "a known issue");
+/// A film that is killed in mid-upload to paris, after a backup of the log.
+fn killed_in_mid_upload(room: &mut Newsroom) -> (Gate, String) {
+    let gate = Gate::start(&room.move_inbox(), room.inbox.clone());
+    room.run("admin backup backup").ok();
+    fs::write(room.path("film"), noise(1, 300_000)).unwrap();
+    let item = room.seal("film --bureau paris");
+    room.network.spawn("outbox", &["outbox", "--home", "ana"]);
+    gate.pass(3);
+    room.network.kill("outbox");
+    (gate, item)
 }
 
-/// Her home is from before the item was sealed to its editors, so the inbox takes it for another upload.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_item_that_is_sealed_anew_is_not_proved_if_no_inbox_noted_its_lost_attempt() {
+fn an_item_that_is_killed_in_mid_upload_resumes_to_all_content_proved() {
+    let mut room = Newsroom::start();
+    let (gate, item) = killed_in_mid_upload(&mut room);
+    gate.open();
+    let senders = send_to_the_end(&room, "");
+    assert!(senders["content"] == "proved" && senders["is_count_whole"] == false, "{senders}");
+    assert_eq!(gate.levels().fallen, 0, "it has resumed");
+    let facts = facts_once(&room, |_| true);
+    assert!(facts["content"] == "proved" && facts["attempts"]["unclosed"].as_u64() > Some(0), "{facts}");
+    let verify = format!("verify edna-items/{item}/certificate.json --network edna/network.toml --file film");
+    assert!(room.run(&verify).ok().contains("all content Proved; at least "));
+}
+
+#[test]
+fn an_item_is_not_proved_if_the_log_and_the_witnesses_have_forgotten_the_attempt_that_began_it() {
+    let mut room = Newsroom::start();
+    let (gate, item) = killed_in_mid_upload(&mut room);
+    lose_every_attempt(&mut room);
+    gate.open();
+    is_in_doubt_for_a_loss(&room, &item, &send_to_the_end(&room, ""));
+}
+
+/// Her home is from before the item's first attempt, so the inbox takes it for another upload.
+#[test]
+fn nor_is_a_small_one_that_is_sealed_anew_after_its_only_attempt_was_lost() {
     let mut room = Newsroom::start();
     room.run("admin backup backup").ok();
-    let entry = room.path(&format!("ana/outbox/{}/entry.toml", room.seal("--message news")));
+    let item = room.seal("--message news");
+    let entry = room.path(&format!("ana/outbox/{item}/entry.toml"));
     let waiting = fs::read(&entry).unwrap();
     room.tend_outbox();
-    await_notes(&room);
-    lose_every_attempt(&mut room, &[&NOTES[..], &["ana/uploads"]].concat());
-    fs::write(entry, waiting).unwrap();
-    room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"].is_object());
-    let facts = facts_once(&room, only_the_lost_are_unclosed);
-    assert!(facts["content"] == "not_known", "a known issue");
+    lose_every_attempt(&mut room);
+    fs::write(&entry, waiting).and_then(|()| fs::remove_file(entry.with_file_name("attempts"))).unwrap();
+    is_in_doubt_for_a_loss(&room, &item, &send_to_the_end(&room, ""));
+}
+
+#[test]
+fn nor_is_one_that_then_went_to_another_bureau_while_the_first_has_no_inbox() {
+    let mut room = with_lyon();
+    let (gate, item) = killed_in_mid_upload(&mut room);
+    lose_every_attempt(&mut room);
+    drop(gate);
+    room.network.kill("inbox");
+    is_in_doubt_for_a_loss(&room, &item, &send_to_the_end(&room, " --bureau lyon"));
 }
 
 /// Runs `outbox` until the event, and stops it in good order.
@@ -249,48 +237,35 @@ fn cut_short(room: &mut Newsroom, gate: &Gate, event: impl FnOnce(&Newsroom)) {
     room.run_until("doctor --home ana", |ran| ran.code == Some(0));
 }
 
-/// Leaves her home with an item to send, and no record of any attempt at it.
+/// Leaves her home with an item to send, and no sign of any attempt at it.
 fn forget_sending(room: &Newsroom, item: &str) {
     let path = room.path(&format!("ana/outbox/{item}/entry.toml"));
     let mut entry: Value = files::read_toml(&path).unwrap();
     entry["state"] = serde_json::json!({ "is": "waiting" });
-    files::write_toml(&path, &entry).and_then(|()| fs::remove_dir_all(room.path("ana/uploads"))).unwrap();
+    files::write_toml(&path, &entry).and_then(|()| fs::remove_file(path.with_file_name("attempts"))).unwrap();
 }
 
 /// The log keeps the first attempt, which brought no bytes, and loses the second, which brought them all.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_item_is_not_proved_if_known_round_trips_could_have_carried_what_its_lost_attempt_did() {
+fn an_item_is_not_proved_although_known_round_trips_could_have_carried_what_its_lost_attempt_did() {
     let mut room = Newsroom::start();
     let gate = Gate::start(&room.move_inbox(), room.inbox.clone());
     let item = room.seal("--message news");
     cut_short(&mut room, &gate, |room| {
-        await_notes(room);
         crate::common::eventually("an upload has begun", || {
             crate::files_under(&room.path("site/a/partial")).pop().ok_or(())
         });
     });
-    room.run_until("audit --home edna", |ran| {
-        room.run("doctor --home ana");
-        ran.out.contains("Proved") && !ran.out.contains("no closing count")
-    });
     room.run("admin backup backup").ok();
     gate.open();
     room.tend_outbox();
-    // Every store has its note before they are all deleted.
-    let is_noted =
-        |notes: &&str| crate::files_under(&room.path(notes)).iter().filter(|it| it.extension().is_none()).count() > 1;
-    crate::common::eventually("both attempts are noted", || NOTES.iter().all(is_noted).then_some(()).ok_or(()));
-    lose_every_attempt(&mut room, &NOTES);
+    lose_every_attempt(&mut room);
     forget_sending(&room, &item);
-    room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"].is_object());
-    assert!(facts_once(&room, only_the_lost_are_unclosed)["content"] == "not_known", "a known issue");
+    is_in_doubt_for_a_loss(&room, &item, &send_to_the_end(&room, ""));
 }
 
-/// The second attempt finds bytes that her home cannot explain, and ends before it has asked the log.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_honest_items_attempts_have_their_counts_if_her_home_forgets_one_and_the_next_is_cut_short() {
+fn an_honest_items_attempts_have_their_counts_if_her_home_forgets_one_and_the_next_is_cut_short() {
     let mut room = Newsroom::start();
     let gate = Gate::start(&room.move_inbox(), room.inbox.clone());
     fs::write(room.path("film"), noise(1, 300_000)).unwrap();
@@ -299,138 +274,66 @@ fn known_issue_an_honest_items_attempts_have_their_counts_if_her_home_forgets_on
     forget_sending(&room, &item);
     cut_short(&mut room, &gate, |_| gate.pass(1));
     gate.open();
-    room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"].is_object());
-    let facts = facts_once(&room, |attempts| attempts["unclosed"].as_u64() <= Some(1));
-    assert!(facts["attempts"]["unclosed"] == 0, "a known issue: {facts}");
-}
-
-/// The item's facts from a fetch that finds it with no certificate, and its bureau's inbox down.
-fn facts_without_the_inbox(mut room: Newsroom, item: &str) -> Value {
-    fs::remove_file(room.path(&format!("edna-items/{item}/certificate.json"))).unwrap();
-    room.network.kill("inbox");
-    room.until("desk fetch --home edna --out edna-items", |told| told["items"][0].is_object())["items"][0]["facts"]
-        .take()
-}
-
-#[test]
-fn a_noted_attempt_is_not_left_out_while_the_inbox_is_down_and_the_log_knows_of_no_delivery() {
-    let (room, item, facts) = offered_again_as_released(100, &[]);
-    assert!(facts["content"] == "not_known" && facts["attempts"]["lost"].as_u64() > Some(0), "{facts}");
-    assert_ne!(facts_without_the_inbox(room, &item)["content"], "proved");
-}
-
-/// An item that went to lyon, after an attempt of which only the inbox of paris knows.
-fn moved_after_a_loss() -> (Newsroom, String) {
-    let mut room = with_lyon();
-    let gate = Gate::start(&room.move_inbox(), room.inbox.clone());
-    room.run("admin backup backup").ok();
-    fs::write(room.path("film"), noise(1, 300_000)).unwrap();
-    let item = room.seal("film --bureau paris");
-    room.network.spawn("outbox", &["outbox", "--home", "ana"]);
-    gate.pass(3);
-    await_notes(&room);
-    room.network.kill("outbox");
-    lose_every_attempt(&mut room, &["ana/uploads"]);
-    gate.cut();
-    gate.open();
-    room.until("outbox --home ana --bureau lyon", |told| told["items"][0]["state"]["facts"].is_object());
-    // A first fetch may find paris still starting.
-    room.fetch("edna");
-    fs::remove_file(room.path(&format!("edna-items/{item}/certificate.json"))).ok();
-    let facts = facts_once(&room, only_the_lost_are_unclosed);
-    assert!(facts["content"] == "not_known" && facts["attempts"]["lost"] == 1, "{facts}");
-    (room, item)
-}
-
-#[test]
-fn a_noted_attempt_counts_although_its_item_then_went_to_another_bureau() {
-    let (room, item) = moved_after_a_loss();
-    room.run(&format!("verify edna-items/{item}/certificate.json --network edna/network.toml")).fails(1, "NOT KNOWN");
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_so_it_does_while_the_inbox_that_noted_it_is_down() {
-    let (room, item) = moved_after_a_loss();
-    assert!(facts_without_the_inbox(room, &item)["content"] == "not_known", "a known issue");
-}
-
-#[test]
-fn a_certificate_does_not_wait_for_a_bureau_that_never_had_its_item() {
-    let mut room = with_lyon();
-    room.seal("--message news --bureau paris");
-    room.tend_outbox();
-    room.network.kill("lyon");
-    assert_eq!(facts_once(&room, |attempts| attempts["unclosed"] == 0)["content"], "proved");
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_fetched_item_gets_its_certificate_while_its_inbox_is_down() {
-    let room = Newsroom::start();
-    let item = room.seal("--message news");
-    room.tend_outbox();
-    facts_once(&room, |attempts| attempts["unclosed"] == 0);
-    assert!(facts_without_the_inbox(room, &item).is_object(), "a known issue");
-}
-
-#[test]
-fn an_item_that_the_inbox_had_is_proved_if_only_her_home_has_forgotten_who_brought_it() {
-    let room = Newsroom::start();
-    let item = room.seal("--message news");
-    room.tend_outbox();
-    forget_sending(&room, &item);
-    room.tend_outbox();
+    send_to_the_end(&room, "");
     let facts = facts_once(&room, |attempts| attempts["unclosed"] == 0);
-    assert!(facts["content"] == "proved" && facts["attempts"]["sessions"].as_u64() > Some(1), "{facts}");
+    assert!(facts["content"] == "proved" && facts["attempts"]["sessions"].as_u64() >= Some(3), "{facts}");
 }
 
-/// An inbox of 0.7.0 took no notes.
 #[test]
-fn an_item_is_not_proved_if_no_inbox_noted_the_attempt_that_all_others_have_forgotten() {
-    // The attempt that found the bytes gives no count.
-    let is_withheld = |attempts: &Value| attempts["lost"] == 0 && attempts["unclosed"] == 1;
-    let (room, _, first) = resumed_after_a_loss(&[&NOTES[..], &["ana/uploads"]].concat(), is_withheld);
-    // Her next command would bring one that was only late.
-    room.run_until("doctor --home ana", |ran| ran.code == Some(0));
-    for facts in [first, facts_once(&room, |_| true)] {
-        assert!(facts["content"] != "proved" && is_withheld(&facts["attempts"]), "{facts}");
+fn a_certificate_waits_for_every_shard_and_for_no_bureau() {
+    let mut room = with_lyon();
+    let item = room.seal("--message news --bureau paris");
+    room.tend_outbox();
+    facts_once(&room, |_| true);
+    let forget = |room: &Newsroom| fs::remove_file(room.path(&format!("edna-items/{item}/certificate.json"))).unwrap();
+    forget(&room);
+    ["inbox", "lyon"].iter().for_each(|name| room.network.kill(name));
+    assert_eq!(facts_once(&room, |_| true)["content"], "proved");
+
+    fs::write(room.path("more.toml"), format!("log_shards = [[{:?}]]", room.network.address(7110))).unwrap();
+    let added = room.run("admin add more.toml").ok();
+    room.network.start_listed(&added);
+    room.run_until("status", |ran| ran.out.contains("of 2 shards"));
+    let ana = Reporter::open(Home::new(room.path("ana"))).unwrap();
+    let entry: Value = files::read_toml(&room.path(&format!("ana/outbox/{item}/entry.toml"))).unwrap();
+    let (tag, runtime) = (entry["tag"].as_str().unwrap().parse().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let client = Client::start(&ana, ana.profile(Default::default(), None).unwrap()).unwrap();
+    let inquire = |patience| {
+        let inquiry = async { tokio::time::timeout(patience, client.inquire(Some((tag, Default::default())))).await };
+        runtime.block_on(inquiry).ok().flatten().ok_or(())
+    };
+    crate::common::eventually("both shards answer", || inquire(Duration::from_secs(30)));
+    room.network.kill("log-7110");
+    // An answer to a repeat of the last inquiry may be on its way.
+    crate::common::eventually("no answer comes", || inquire(Duration::from_secs(3)).err().ok_or(()));
+}
+
+#[test]
+fn an_item_or_a_file_from_a_machine_whose_date_is_ahead_gets_a_tag_that_the_log_takes() {
+    let mut room = Newsroom::start();
+    let ahead = crate::common::days_ahead(&room.path(""), 400);
+    room.network.environment = Box::new(move |words| if words.contains(&"ana") { ahead.to_vec() } else { Vec::new() });
+    fs::write(room.path("note"), "news").unwrap();
+    let posted = room.run(&format!("post --home ana --story {STORY} note"));
+    let ids = Vec::from_iter(posted.out.lines());
+    assert!(ids.len() == 2 && posted.err.contains("date is ahead of the log's"), "{posted:?}");
+    assert_eq!(room.tend_outbox(), [ids[1]]);
+    assert_eq!(room.fetch_all("edna"), [ids[1]]);
+    room.run(&format!("verify edna-items/{}/certificate.json --network edna/network.toml --file note", ids[1])).ok();
+    assert_eq!(room.tend_outbox(), [""; 0]);
+
+    for earlier in [0, 1] {
+        let told = room.until("send-file note --home ana", |told| told["stored_as"].is_string());
+        assert!(told["content"] == "proved" && told["earlier"]["sessions"].as_u64() >= Some(earlier), "{told}");
     }
 }
 
 #[test]
-fn an_item_is_not_proved_if_her_home_has_forgotten_its_first_attempt_too() {
-    let facts = resumed_after_a_loss(&["ana/uploads"], only_the_lost_are_unclosed).2;
-    assert!(facts["content"] == "not_known" && facts["attempts"]["lost"] == 1, "{facts}");
-}
-
-#[test]
-fn an_item_is_not_proved_if_the_log_and_the_witnesses_have_forgotten_the_attempt_that_began_it() {
-    let (room, item, facts) = resumed_after_a_loss(&NOTES, only_the_lost_are_unclosed);
-    assert!(facts["content"] == "not_known" && facts["attempts"]["lost"] == 1, "{facts}");
-    room.run(&format!("verify edna-items/{item}/certificate.json --network edna/network.toml")).fails(1, "NOT KNOWN");
-}
-
-#[test]
-fn status_names_an_inbox_that_stores_but_knows_nothing_of_attempts() {
-    let (mut room, runtime) = (Newsroom::start(), tokio::runtime::Runtime::new().unwrap());
-    let (listed, inbox) = (room.move_inbox(), room.inbox.clone());
-    let listener = runtime.block_on(tokio::net::TcpListener::bind(listed)).unwrap();
-    // An inbox of 0.7.0 hangs up on an ask that it cannot decode.
-    let pass_on = async |mut endpoint: tokio::net::TcpStream, inbox: String| {
-        let mut start = [0; 64];
-        let count = endpoint.peek(&mut start).await?;
-        if !start[..count].starts_with(&[alibi_inbox::roll::MARK, alibi_protocol::mail::MARK].concat()) {
-            tokio::io::copy_bidirectional(&mut endpoint, &mut tokio::net::TcpStream::connect(inbox).await?).await?;
-        }
-        std::io::Result::Ok(())
-    };
-    runtime.spawn(async move {
-        while let Ok((endpoint, _)) = listener.accept().await {
-            tokio::spawn(pass_on(endpoint, inbox.clone()));
-        }
-    });
-    room.run_until("status", |ran| ran.out.contains("its inbox runs an older release")).fails(1, "inbox_down");
+fn an_item_whose_entry_is_given_another_policy_does_not_go() {
+    let room = Newsroom::start();
+    let entry = room.path(&format!("ana/outbox/{}/entry.toml", room.seal("--message news --never NZ")));
+    fs::write(&entry, fs::read_to_string(&entry).unwrap().replace("\"NZ\"", "\"FJ\"")).unwrap();
+    room.run("outbox --home ana").fails(1, "is damaged");
 }
 
 #[test]
@@ -461,9 +364,8 @@ fn a_sender_learns_that_an_anchor_which_timed_her_item_or_an_earlier_attempt_is_
     room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"]["content"] == "not_proved");
     let again = send();
     assert!(again["ok"] == false && again["content"] == "not_proved", "{again}");
-    let told =
-        crate::common::eventually("the log's count", || runtime.block_on(upload.other_attempts(&line)).ok_or(()));
-    assert!(told.is_exposed && told.unproved > 0, "the attempt in hand counts too: {told:?}");
+    let told = crate::common::eventually("the log's count", || runtime.block_on(upload.earlier(&line)).ok_or(()));
+    assert!(matches!(told.fall, Some(Fall::Certain(_))), "the attempt in hand counts too: {told:?}");
 
     crate::disownings::withdraw_the_disowning(&room);
     room.until("outbox --home ana", |told| {

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::fs;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use alibi_base::Home;
 use alibi_client::{Client, Profile, Reporter};
@@ -13,11 +13,13 @@ use alibi_newsroom::transfer::upload::Upload;
 use alibi_proof::Country;
 use alibi_protocol::service::Request;
 use alibi_records::receipts::Day;
+use alibi_records::word::Fall;
 use alibi_stream::Carrier;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::common::{LOG_PORTS, Ran, eventually};
+use crate::bureaus::{BESIDE_LYON, with_wide_lyon};
+use crate::common::{LOG_PORTS, eventually};
 use crate::pages::Page;
 use crate::{Newsroom, STORY, ids};
 
@@ -66,7 +68,7 @@ fn disown_the_tower(room: &Newsroom) {
 }
 
 #[test]
-fn a_files_verdict_covers_the_round_trips_whose_claims_she_still_holds() {
+fn a_files_verdict_covers_every_round_trip_of_the_attempt_in_hand() {
     let mut room = Newsroom::start();
     fs::write(room.path("note"), "news").unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -77,26 +79,14 @@ fn a_files_verdict_covers_the_round_trips_whose_claims_she_still_holds() {
     runtime.block_on(upload.send(&line, |_| {})).unwrap();
     runtime.block_on(line.tally().wait_for(|tally| tally.pending.trips == 0)).unwrap();
 
-    // The tower times only round trips that the log has yet to save when it is asked.
+    // The tower times only later round trips, and the log is silent when she asks.
     rest_on_the_tower(&mut room);
-    let signal_log = |signal| LOG_PORTS.map(|port| room.network.signal(&format!("log-{port}"), signal));
-    signal_log(Signal::STOP);
     let prove = async || line.call_to_prove(Request::Bureaus).await.ok()?.1?.await.ok();
     eventually("a round trip is Proved", || runtime.block_on(prove()).ok_or(()));
+    LOG_PORTS.iter().for_each(|port| room.network.signal(&format!("log-{port}"), Signal::STOP));
     disown_the_tower(&room);
-    let resume = async {
-        tokio::time::sleep(Duration::from_millis(500)).await;
-        signal_log(Signal::CONT);
-    };
-    let (mut first, ()) = runtime.block_on(async { tokio::join!(upload.other_attempts(&line), resume) });
-    let told = eventually("the log's count", || {
-        first
-            .take()
-            .or_else(|| runtime.block_on(upload.other_attempts(&line)))
-            .filter(|told| !told.is_unanswered)
-            .ok_or(())
-    });
-    assert!(told.is_exposed && told.unproved > 0, "{told:?}");
+    let told = eventually("an answer", || runtime.block_on(upload.earlier(&line)).ok_or(()));
+    assert!(matches!(told.fall, Some(Fall::Certain(_))), "{told:?}");
 }
 
 #[test]
@@ -126,10 +116,8 @@ fn a_sender_learns_of_a_disowning_and_of_its_correction_after_an_editor_has_her_
     room.until("replies --home ana", |told| told["fallen"].as_array().is_some_and(Vec::is_empty));
     room.run("admin disown tower --from 2021-01-01").ok();
     let (ana, host) = (Reporter::open(Home::new(room.path("ana"))).unwrap(), Watchful::default());
-    eventually("the items are asked about under their own policy", || {
-        tokio::runtime::Runtime::new().unwrap().block_on(Fetched::of(&ana).judge(&host)).ok();
-        host.0.borrow().contains(&"NZ".parse().unwrap()).then_some(()).ok_or(())
-    });
+    eventually("she has the list", || tokio::runtime::Runtime::new().unwrap().block_on(Fetched::of(&ana).judge(&host)));
+    assert!(!host.0.borrow().contains(&"NZ".parse().unwrap()), "nothing is asked about the items");
     room.run_until("outbox --home ana", |ran| ran.err.contains(&format!("a machine that timed {timed:.8}")));
     room.run(&format!("outbox --home ana --remove {timed:.8}")).ok();
     assert_eq!(ids(&room.succeed("outbox --home ana")["fallen"]), [""; 0]);
@@ -159,11 +147,7 @@ fn the_outboxs_json_does_not_pass_a_disowned_item_whose_shard_is_down() {
     disown_the_tower(&room);
     LOG_PORTS.iter().for_each(|port| room.network.kill(&format!("log-{port}")));
 
-    let told = |ran: &Ran| serde_json::from_str::<Value>(&ran.out).unwrap();
-    let told = told(&room.run_until("outbox --home ana --json", |ran| {
-        ran.err.contains("the log has not said whether it timed") || !is_proved(&told(ran))
-    }));
-    assert!(told["ok"] == false && !is_proved(&told), "{told}");
+    room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"]["content"] == "not_proved");
     assert!(!is_proved(&room.succeed("outbox --home ana --list")));
 
     LOG_PORTS.iter().for_each(|port| room.network.start_node(&format!("log-{port}")));
@@ -172,17 +156,24 @@ fn the_outboxs_json_does_not_pass_a_disowned_item_whose_shard_is_down() {
 }
 
 #[test]
-fn a_sender_learns_of_the_disowning_of_an_item_that_left_her_outbox_under_release_0_7() {
+fn a_note_that_lacks_its_anchors_gets_them_from_the_log_and_is_in_doubt_until_then() {
     let mut room = Newsroom::start();
-    rest_on_the_tower(&mut room);
     let item = hand_over_news(&room);
+    // As release 0.8.0 wrote it.
+    let note = crate::files_under(&room.path("ana/fetched")).pop().unwrap();
+    let released = format!("{}-{}-false", note.display(), alibi_base::Hash::ZERO);
+    let policy = Reporter::open(Home::new(room.path("ana"))).unwrap().settings.policy.unwrap();
+    alibi_client::write_home_file(released.as_ref(), &policy).unwrap();
+    fs::remove_file(&note).unwrap();
+    rest_on_the_tower(&mut room);
     disown_the_tower(&room);
-    room.until("outbox --home ana", |told| ids(&told["fallen"]) == [&*item]);
-    // That release kept no note of it.
-    fs::remove_dir_all(room.path("ana/fetched")).unwrap();
-    assert_eq!(ids(&room.succeed("outbox --home ana")["fallen"]), [&*item]);
-    room.run(&format!("outbox --home ana --remove {item}")).ok();
-    assert_eq!(ids(&room.until("outbox --home ana", |told| told["unjudged"].is_null())["fallen"]), [""; 0]);
+    withdraw_the_disowning(&room);
+    room.fetch("edna");
+    fs::copy(room.path("edna/disowned.toml"), room.path("ana/disowned.toml")).unwrap();
+    let fallen = &room.succeed("outbox --home ana --list")["fallen"];
+    assert!(ids(fallen) == [&*item] && fallen[0]["is_certain"] == false, "{fallen}");
+    room.until("outbox --home ana", |told| ids(&told["fallen"]).is_empty());
+    assert!(note.exists());
 }
 
 #[test]
@@ -199,44 +190,29 @@ fn the_outbox_fails_while_it_cannot_ask_whether_the_proofs_of_a_fetched_item_hol
     room.run("outbox --home ana").ok();
 }
 
-/// The question would cross what she now forbids, so `outbox` can only fail, and say that it was not asked.
+/// The only bureau that is left lies beside a country that the item avoided.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_sender_learns_of_a_disowning_although_her_policy_can_no_longer_be_proved() {
-    let mut room = Newsroom::start();
-    rest_on_the_tower(&mut room);
-    let item = hand_over_news(&room);
-    room.run("settings --home ana --never FR").ok();
-    disown_the_tower(&room);
-    let told = room.until("outbox --home ana", |told| !told["unjudged"].is_null() || !told["fallen"][0].is_null());
-    assert_eq!(ids(&told["fallen"]), [item], "a known issue: {told}");
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_item_that_an_editor_has_leaves_the_outbox_although_she_has_since_forbidden_its_bureau() {
-    let room = Newsroom::start();
-    room.seal("--message news");
+fn a_sender_learns_of_a_disowning_although_the_items_policy_and_her_own_cannot_both_be_proved() {
+    let room = with_wide_lyon();
+    let item = room.seal(&format!("--message news --bureau paris --never {BESIDE_LYON}"));
     room.tend_outbox();
     room.fetch_all("edna");
-    room.run("settings --home ana --never FR").ok();
-    let told = room.until("outbox --home ana", |told| told["items"].is_array());
-    assert_eq!(ids(&told["items"]), [""; 0], "a known issue: {told}");
+    assert_eq!(room.tend_outbox(), [""; 0]);
+    room.run("admin disown paris --from 2020-01-01").ok();
+    let told = room.until("outbox --home ana", |told| ids(&told["fallen"]) == [&*item]);
+    assert!(told["fallen"][0]["is_certain"] == true && told["unjudged"].is_null(), "{told}");
 }
 
 #[test]
-fn a_disowned_items_entry_has_only_the_fields_that_release_0_7_reads() {
-    let mut room = Newsroom::start();
-    rest_on_the_tower(&mut room);
-    let item = room.seal("--message news");
+fn an_item_that_an_editor_has_leaves_the_outbox_although_she_has_since_forbidden_its_bureau() {
+    let room = with_wide_lyon();
+    let item = room.seal("--message news --bureau lyon");
     room.tend_outbox();
-    disown_the_tower(&room);
-    room.until("outbox --home ana", |told| told["items"][0]["state"]["facts"]["content"] == "not_proved");
-    let entry: toml::Table =
-        alibi_base::files::read_toml(&room.path(&format!("ana/outbox/{item}/entry.toml"))).unwrap();
-    let released =
-        "format id story posted_ms files files_bytes sealed_to state tag body_bytes begun_at stored_as terms";
-    assert!(entry.keys().all(|key| released.split(' ').any(|it| it == key)), "{entry}");
+    room.run(&format!("settings --home ana --never {BESIDE_LYON}")).ok();
+    room.run("outbox --home ana").fails(1, "that you now forbid");
+    assert_eq!(ids(&room.succeed("outbox --home ana --list")["items"]), [item]);
+    room.fetch_all("edna");
+    assert_eq!(room.tend_outbox(), [""; 0]);
 }
 
 #[test]

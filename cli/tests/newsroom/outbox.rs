@@ -58,8 +58,8 @@ fn an_item_that_a_release_delivered_damaged_is_not_called_stored_but_one_that_wa
     let (path, ana) = (parcel.with_file_name("entry.toml"), Reporter::open(Home::new(room.path("ana"))).unwrap());
     let mut entry: toml::Table = alibi_base::files::read_toml(&path).unwrap();
     let item = Some(entry["tag"].clone().try_into().unwrap());
-    let mut profile = Profile { item, ..ana.profile(Default::default(), Some(STORY.into())).unwrap() };
-    let upload = Upload::prepare(&[parcel], &ana, &mut profile, "inbox".into()).unwrap();
+    let profile = Profile { item, ..ana.profile(Default::default(), Some(STORY.into())).unwrap() };
+    let upload = Upload::of_item(parcel, &ana, &profile, false).unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let line = Line::new(Client::start(&ana, profile).unwrap());
         upload.send(&line, |_| {}).await.unwrap();
@@ -174,29 +174,15 @@ fn a_search_for_hosts_hides_from_what_any_waiting_item_forbids() {
 }
 
 #[test]
-fn an_item_that_waits_for_long_does_not_use_up_the_attempts_that_can_be_counted() {
+fn an_item_that_has_often_failed_is_still_proved() {
     let room = Newsroom::start();
     let item = room.seal("--message news");
     room.run("admin stories edna --story sport").ok();
     (0..20).for_each(|_| drop(room.run_until("outbox --home ana", |ran| ran.err.contains("has no editor"))));
     room.run(&format!("admin stories edna --story {STORY}")).ok();
     assert_eq!(room.tend_outbox(), [item]);
-    let attempts = |told: &serde_json::Value| told["items"][0]["facts"]["attempts"]["sessions"].as_u64();
-    let told = room.until("desk fetch --home edna --out edna-items", |told| attempts(told).is_some());
-    assert!(attempts(&told) <= Some(20), "{told}");
-}
-
-#[test]
-fn an_item_that_keeps_failing_at_a_sound_inbox_rests_until_she_resumes_it() {
-    let room = Newsroom::start();
-    let item = room.seal("--message news");
-    let attempts = room.path(&format!("ana/outbox/{item}/attempts"));
-    fs::write(&attempts, [b'\n'; 500]).unwrap();
-    room.run("outbox --home ana").fails(1, "it is tried more rarely");
-    assert_eq!(attempts.metadata().unwrap().len(), 500);
-    room.seal("--message other");
-    room.until("outbox --home ana", |told| told["items"][1]["state"]["is"] == "stored");
-    room.succeed("outbox --home ana --resume");
+    let told = room.until("desk fetch --home edna --out edna-items", |told| told["items"][0]["facts"].is_object());
+    assert_eq!(told["items"][0]["facts"]["content"], "proved", "{told}");
 }
 
 #[test]
@@ -212,11 +198,10 @@ fn nothing_is_posted_without_a_message_that_was_to_come_or_with_an_area_that_was
 }
 
 #[test]
-fn an_item_whose_story_has_no_editor_holds_up_no_other_however_often_it_was_tried() {
+fn an_item_whose_story_has_no_editor_holds_up_no_other() {
     let room = Newsroom::start();
     room.run(&format!("admin stories edna --story {STORY}")).ok();
-    let mistyped = room.run("post --home ana --story mistyped --later --message first").ok();
-    fs::write(room.path(&format!("ana/outbox/{}/attempts", mistyped.trim())), [b'\n'; 10]).unwrap();
+    room.run("post --home ana --story mistyped --later --message first").ok();
     room.seal("--message second");
     let told = room.until("outbox --home ana", |told| told["items"][1]["state"]["is"] == "stored");
     assert_eq!(told["items"][0]["state"]["is"], "waiting");

@@ -167,7 +167,12 @@ fn a_file_survives_the_death_of_each_side_and_says_what_it_cannot_vouch_for() {
         "{ran:?}"
     );
     ran.fails(1, "delivered, but not all of it is Proved and saved");
-    bureau.send("film", "leak").wait().fails(1, "delivered, but not all of it is Proved and saved");
+    let again = ["send-file", "film", "--home", REPORTER, "--story", "leak", "--accept-proved-content"];
+    bureau.network.run(&again[..6]).fails(1, "delivered, but not all of it is Proved and saved");
+    eventually("the kill has left the content Proved", || {
+        let ran = bureau.network.run(&again);
+        (ran.code == Some(0) && ran.err.contains("All of its content went by Proved")).then_some(()).ok_or(ran)
+    });
 }
 
 #[test]
@@ -188,27 +193,4 @@ fn the_doctor_fails_while_the_inbox_that_she_would_send_to_is_down() {
     bureau.start_inbox();
     code_is(&bureau, 0);
     assert!(fs::read_dir(bureau.network.path("inbox/messages")).unwrap().next().is_none());
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_attempt_of_release_0_7_does_not_count_for_another_story_under_an_area() {
-    let network = Bureau::start().network;
-    fs::write(network.path("note"), "note").unwrap();
-    let area = r#"{"type": "Polygon", "coordinates": [[[175, -41], [176, -41], [176, -40], [175, -41]]]}"#;
-    fs::write(network.path("area.geojson"), area).unwrap();
-    let earlier = |story| {
-        let policy = ["--story", story, "--never-area", "area.geojson"];
-        let ran = network.run(&[&["send-file", "note", "--json", "--home", REPORTER], &policy[..]].concat());
-        let told: serde_json::Value = serde_json::from_str(&ran.out).unwrap();
-        told["earlier"]["sessions"].as_u64().unwrap_or_else(|| panic!("{ran:?}"))
-    };
-    assert_eq!(["first", "second"].map(earlier), [0, 0]);
-    // That release's records lack this field.
-    for path in network.path(REPORTER).join("uploads").read_dir().unwrap().map(|entry| entry.unwrap().path()) {
-        if path.extension().is_some_and(|it| it == "toml") {
-            fs::write(&path, fs::read_to_string(&path).unwrap().replace("is_canonical = true", "")).unwrap();
-        }
-    }
-    assert_eq!(earlier("third"), 0, "a known issue");
 }

@@ -1,7 +1,9 @@
 //! The key of each piece of a file.
 
+use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::common::LOG_PORTS;
 use crate::files::Bureau;
 use crate::{REPORTER, Running};
 
@@ -26,4 +28,21 @@ fn a_stall_costs_a_piece_its_key_and_leaves_the_content_proved_which_only_an_opt
     network.run(&audit[..5]).fails(1, "1, and all the content of 1 went by Proved round trips");
     network.run(&audit).fails(0, "passed only within a tolerance");
     network.run(&["verify", "bundle", "--network", "eve/network.toml"]).fails(0, "any that exposed no content");
+}
+
+#[test]
+fn no_key_leaves_while_the_log_has_not_saved_its_piece() {
+    let (bureau, gate, bytes) = Bureau::gated();
+    let signal_log = |signal| LOG_PORTS.map(|port| bureau.network.signal(&format!("log-{port}"), signal));
+    let sending = bureau.send("film", "leak");
+    gate.pass(1);
+    signal_log(Signal::STOP);
+    // The new stream's offer is a piece too, and the inbox can never have read this one.
+    gate.cut();
+    gate.open();
+    sending.says("their keys wait for that");
+    let stalled = gate.levels();
+    assert!(stalled.highest < 10, "{stalled:?}");
+    signal_log(Signal::CONT);
+    assert!(bureau.stored(&sending.wait()) == bytes);
 }

@@ -11,7 +11,6 @@ mod keys;
 mod programs;
 mod proxy;
 mod strangers;
-mod tags;
 
 use std::fs::{self, File};
 use std::path::PathBuf;

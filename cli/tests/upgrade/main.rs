@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod items;
 mod mixing;
 mod opening;
 mod storing;

@@ -39,7 +39,7 @@ fn all_that_a_release_stored_opens_whole() {
         std::thread::scope(|scope| {
             scope.spawn(|| network.run(&["send", "--home", "gone", "--via-landmark", "hello"]).fails(1, "revoked"));
             scope.spawn(|| an_old_invitation_works(&network));
-            the_upload_resumes(&network);
+            the_upload_starts_again(&network);
         });
         assert_eq!(fs::read_dir(network.path("inbox/messages")).unwrap().count(), 4 + network.repeats());
         if network.path("cy").exists() {
@@ -229,9 +229,9 @@ fn an_old_invitation_works(network: &Network) {
     network.past_stalls(|| network.run(&["send", "--home", "stringer", "hello"])).ok();
 }
 
-fn the_upload_resumes(network: &Network) {
+fn the_upload_starts_again(network: &Network) {
     let (film, ran) = (write_film(network), network.run(&SEND_FILM));
-    assert!(ran.err.contains("Resuming") && ran.err.contains("no known verdict"), "{ran:?}");
+    assert!(ran.err.contains("It starts again") && ran.err.contains("All of its content went by Proved"), "{ran:?}");
     let path = ran.out.strip_prefix("Stored as ").and_then(|rest| rest.split(',').next());
     assert!(fs::read(network.path("inbox").join(path.expect("it is stored"))).unwrap() == film);
 }

@@ -1,8 +1,10 @@
 //! The payload-free messages of a circuit.
 
 use alibi_base::{Hash, PublicKey, wire};
-use alibi_records::receipts::{Attempts, Context, ItemTag, NotSaved, Run, RunId, Saved, SessionId};
+use alibi_records::Disowned;
+use alibi_records::receipts::{Attempts, Context, Day, ItemTag, NotSaved, Run, RunId, Saved, SessionId};
 use alibi_records::snapshot::{ProvenAnchor, SignedHead};
+use alibi_records::word::Grounds;
 use serde::{Deserialize, Serialize};
 
 use crate::{Contacts, Moment, Redemption, VouchedContacts};
@@ -25,26 +27,14 @@ pub enum Up {
     TryLog,
     /// Asks for contacts with their proof, which is several times as long.
     VouchedContacts,
-    /// Release 0.7.0's [`Self::AttemptsAfter`].
-    Attempts {
-        item: ItemTag,
-        own: SessionId,
-        /// Those that her home remembers.
-        known: Vec<SessionId>,
-    },
     /// Asks whether this service would store a message now, if it is an inbox. Nothing is stored.
     TryInbox(String),
-    /// Asks what the log has of her sessions for this item, but for her `own`, and whether any rests on a disowned anchor.
-    /// No answer comes while the witnesses are silent, or while that depends on receipts which the log lacks.
-    AttemptsAfter {
-        item: ItemTag,
-        own: SessionId,
-        /// How many round trips her own has made.
-        trips: u64,
-        /// Those that her home remembers.
-        known: Vec<SessionId>,
-        /// Her file went to the inbox that notes attempts, so no answer comes while that is silent either.
-        needs_notes: bool,
+    /// Asks for what an item's verdict rests on. No answer comes while a node that must speak is silent.
+    Inquiry {
+        /// Its tag and first day. With none, the log is not asked.
+        item: Option<(ItemTag, Day)>,
+        /// Her present session, which she counts herself.
+        running: Option<SessionId>,
     },
 }
 
@@ -87,7 +77,7 @@ pub enum Down {
     },
     LogTried(Result<(), NotSaved>),
     VouchedContacts(Box<VouchedContacts>),
-    Attempts(Attempts),
+    Findings(Box<Findings>),
     /// A service that is no inbox is not down.
     InboxTried {
         is_down: bool,
@@ -102,6 +92,16 @@ pub enum Down {
     Declined {
         kind: u32,
     },
+}
+
+/// The answer to [`Up::Inquiry`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Findings {
+    pub item: Option<(ItemTag, Attempts, Grounds)>,
+    /// `None` if the operator has never disowned an anchor.
+    pub disowned: Option<Disowned>,
+    /// By the endpoint's clock.
+    pub today: Day,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

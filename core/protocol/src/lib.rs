@@ -16,7 +16,7 @@ pub mod upload;
 mod vouched;
 
 pub use contacts::{Bureau, Contact, Contacts, MixedContacts, Operators, VouchedContacts};
-pub use control::{Claims, Down, Lease, LeaseRequest, Up};
+pub use control::{Claims, Down, Findings, Lease, LeaseRequest, Up};
 pub use hello::{Dismissal, Hello, Redemption};
 pub use invitation::Invitation;
 pub use moment::Moment;

@@ -10,7 +10,6 @@ use std::fmt;
 use std::io;
 
 use alibi_base::{BadInput, Hash, PublicKey, wire};
-pub use alibi_records::receipts::{Attempt, ItemMark, MOST_ATTEMPTS, SessionId};
 use alibi_records::receipts::{ItemTag, story_key};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -193,10 +192,6 @@ pub enum Ask {
         story: Shelf,
         file: UploadId,
     },
-    /// For the endpoint alone: the log has saved a record of this session.
-    NoteAttempt(Attempt),
-    /// For editors: the sessions that were noted so.
-    Attempts(ItemMark),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -210,9 +205,6 @@ pub enum Answer {
     /// The parcel is in a majority of the stores, at this path.
     Stored(String),
     Failed(Failure),
-    /// The attempt is in a majority of the stores.
-    Noted,
-    Attempts(Vec<SessionId>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -248,9 +240,6 @@ impl Ask {
             Self::List(Search::Stories(asked)) => asked.as_ref().map_or(given.is_none(), |it| it.iter().all(edits)),
             Self::Put { story, label, .. } => label.kind != Kind::Item && edits(story),
             Self::ReadItem { story, .. } | Self::ReadLock { story, .. } => edits(story),
-            Self::NoteAttempt(_) => false,
-            // As at the witnesses, it takes the item's mark.
-            Self::Attempts(_) => true,
             Self::List(Search::Items(_) | Search::Mailbox(_)) | Self::Read { .. } | Self::Inspect(_) => true,
         }
     }
@@ -335,11 +324,10 @@ mod tests {
             put(Kind::Reply, "mine"),
             put(Kind::Fetched, "mine"),
             read("mine"),
-            Ask::NoteAttempt((ItemMark([4; 16]), SessionId([5; 16]))),
         ];
         let asks = [&hers[..], &others].concat();
         assert!(asks.iter().all(|ask| ask.is_for_editor_of(Some(&given)) == hers.contains(ask)));
-        assert!(asks.iter().all(|ask| ask.is_for_editor_of(None) != matches!(ask, Ask::NoteAttempt(_))));
+        assert!(asks.iter().all(|ask| ask.is_for_editor_of(None)));
         assert!(!put(Kind::Item, "harbour").is_for_editor_of(None));
         assert!(!asks.iter().any(Ask::is_for_reporters));
 

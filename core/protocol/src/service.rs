@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use alibi_base::{Hash, codec, wire};
 use alibi_records::credential::Credential;
-use alibi_records::receipts::{ItemTag, SessionId};
 use serde::{Deserialize, Serialize};
 
 /// The most that a message, or its reply, may hold. The rest of a round trip's 64 KiB is for this envelope.
@@ -21,15 +20,9 @@ pub enum Request {
     Stream { id: u64, step: Step },
     /// Asks who edits a story. The reply's body is a [`SignedMasthead`](alibi_records::masthead::SignedMasthead).
     Masthead { story: String, nonce: [u8; 16] },
-    /// Asks whether an anchor that timed her item has been disowned. The reply's body is an option of the item's
-    /// [`Attempts`](alibi_records::receipts::Attempts), given if one has. It is [`Reply::Done`] if there is no answer just now.
-    Disowned { item: ItemTag },
     /// Asks which bureaus the roster has, whether or not they are running. The reply's body lists each instance's name and place,
-    /// and then has a hash of the disownings, if there are any.
+    /// and then has the signed list of [disowned](alibi_records::Disowned) anchors, if there are any.
     Bureaus,
-    /// Asks the same as [`Up::Attempts`](crate::Up::Attempts), of a tag that her session does not name. The reply is
-    /// [`Reply::Done`] if there is no answer just now.
-    Attempts { item: ItemTag, known: Vec<SessionId> },
 }
 
 /// A message's last attempt leaves within this time of its first.
@@ -139,11 +132,7 @@ impl Request {
         match self {
             Self::Message { body, .. } => body,
             Self::Stream { step: Step::Exchange(exchange), .. } => &exchange.bytes,
-            Self::Stream { .. }
-            | Self::Masthead { .. }
-            | Self::Disowned { .. }
-            | Self::Attempts { .. }
-            | Self::Bureaus => &[],
+            Self::Stream { .. } | Self::Masthead { .. } | Self::Bureaus => &[],
         }
     }
 }
@@ -252,7 +241,7 @@ impl ServiceList {
             Request::Stream { step: Step::Open { host, port }, .. } => {
                 has(host, true) || has(&format!("{}:{port}", host.trim_end_matches('.')), true)
             }
-            Request::Stream { .. } | Request::Disowned { .. } | Request::Attempts { .. } | Request::Bureaus => true,
+            Request::Stream { .. } | Request::Bureaus => true,
             // Any bureau could answer, but her item will follow.
             Request::Masthead { .. } => has(crate::mail::SERVICE, true),
         }

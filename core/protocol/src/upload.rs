@@ -48,24 +48,6 @@ pub enum Ask {
         #[serde(with = "serde_bytes")]
         bytes: Vec<u8>,
     },
-    /// What does the inbox know of these uploads of releases up to 0.6.0, and which of them had these contents?
-    Recall { sha256: Hash, uploads: Vec<Counted> },
-}
-
-/// An earlier release's upload, with the attempts and the bytes that its sender's home has counted.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Counted {
-    pub id: UploadId,
-    pub attempts: Vec<u32>,
-    pub bytes: u64,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Recalled {
-    pub id: UploadId,
-    pub has_contents: bool,
-    /// The inbox knows of an attempt, or holds bytes, that her home has not counted.
-    pub has_more: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,7 +68,6 @@ pub enum Answer {
     /// The pieces did not add up to the manifest's hash, and were thrown away.
     Damaged,
     Refused(String),
-    Recalled(Vec<Recalled>),
 }
 
 impl Manifest {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use alibi_base::{Identity, Stamp};
 use alibi_onion::{ClientCircuit, LinkId};
-use alibi_records::receipts::{self, ClaimId, OPENING_LASTS, Run, RunId, SessionId, Shift, UNKNOWN_COUNT};
+use alibi_records::receipts::{self, ClaimId, OPENING_LASTS, Run, RunId, SessionId, Shift};
 
 use crate::claim::{Sealed, SignedClaim};
 use crate::course::Course;
@@ -24,7 +24,6 @@ pub struct Session {
     /// The circuit whose welcome will date the latest opening.
     undated: Option<LinkId>,
     is_closed: bool,
-    is_count_withheld: bool,
 }
 
 /// The log has lately saved this session's opening, and its count is not signed yet.
@@ -78,7 +77,6 @@ impl Session {
             opened: None,
             undated: None,
             is_closed: false,
-            is_count_withheld: false,
         }
     }
 
@@ -163,15 +161,10 @@ impl Session {
         self.last_context.as_ref().map(|_| ClaimId { session: self.id, seq: self.sent })
     }
 
-    /// While this is set, the count that it signs closes nothing, so nobody takes its item's receipts for all.
-    pub fn withhold_count(&mut self, is_withheld: bool) {
-        self.is_count_withheld = is_withheld;
-    }
-
     /// Signs the count so far. Unless the session is closed, that must be destroyed before more payload leaves.
     pub fn count(&self, identity: &Identity) -> Option<SignedClaim> {
         let context = self.last_context.clone()?;
-        let run = Run::close(identity, context.hash(), if self.is_count_withheld { UNKNOWN_COUNT } else { self.sent });
+        let run = Run::close(identity, context.hash(), self.sent);
         Some(SignedClaim::new(context, run))
     }
 }

@@ -1,11 +1,22 @@
-//! A sender's word on which files an item holds.
+//! An item's tag, and its sender's word on which files it holds.
 
 use alibi_base::{Hash, Identity, PublicKey, Signature, codec};
+use alibi_proof::Policy;
 use serde::{Deserialize, Serialize};
 
-use crate::receipts::ItemTag;
+use crate::receipts::{Day, ItemTag, short_hash};
 
-const STATEMENT: &str = "alibi statement of an item 1";
+alibi_base::byte_string!(Nonce, 16);
+
+/// With its story, all that an item's tag is a hash of. So no attempt at it has another policy, or is saved before that day.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Origin {
+    nonce: Nonce,
+    /// A hash that is the same however the policy is spelled.
+    policy: Hash,
+    pub first_day: Day,
+}
 
 /// One of an item's files.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +32,9 @@ pub struct Listed {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Statement {
+    /// A reply has none, and nor has an item that a release up to 0.8.0 sealed. Their tags are random.
+    #[serde(default)]
+    pub origin: Option<Origin>,
     pub sender: PublicKey,
     pub story: String,
     pub item: ItemTag,
@@ -30,26 +44,96 @@ pub struct Statement {
     signature: Signature,
 }
 
+impl Origin {
+    /// The `nonce` must be random.
+    pub fn new(nonce: [u8; 16], policy: &Policy, first_day: Day) -> Self {
+        Self { nonce: Nonce(nonce), policy: hash_of_policy(policy), first_day }
+    }
+
+    pub fn tag(&self, story: Option<&str>) -> ItemTag {
+        ItemTag(short_hash("alibi item tag 2", &(self, story)))
+    }
+
+    pub fn has_policy(&self, policy: &Policy) -> bool {
+        self.policy == hash_of_policy(policy)
+    }
+}
+
 impl Statement {
+    /// For a tag that has no [`Origin`].
     pub fn new(sender: &Identity, story: String, item: ItemTag, listed: &[Listed]) -> Self {
         let (files, listing, signature) = (listed.len() as u64, hash_of(listed), Signature([0; 64]));
-        let unsigned = Self { sender: sender.public(), story, item, files, listing, signature };
-        Self { signature: sender.sign(STATEMENT, &unsigned.message()), ..unsigned }
+        Self { origin: None, sender: sender.public(), story, item, files, listing, signature }.signed_by(sender)
+    }
+
+    /// The same story and files, under the tag of this origin.
+    #[must_use]
+    pub fn with_origin(self, sender: &Identity, origin: Origin) -> Self {
+        Self { origin: Some(origin), item: origin.tag(Some(&self.story)), ..self }.signed_by(sender)
     }
 
     pub fn is_signed(&self) -> bool {
-        self.sender.verifies(STATEMENT, &self.message(), &self.signature)
+        let (purpose, message) = self.message();
+        self.origin.is_none_or(|origin| origin.tag(Some(&self.story)) == self.item)
+            && self.sender.verifies(purpose, &message, &self.signature)
+    }
+
+    /// With no origin, the item may have been sent on any day.
+    pub fn first_day(&self) -> Day {
+        self.origin.map_or(Day(0), |origin| origin.first_day)
     }
 
     pub fn lists(&self, listed: &[Listed]) -> bool {
         (self.files, self.listing) == (listed.len() as u64, hash_of(listed))
     }
 
-    fn message(&self) -> Vec<u8> {
-        codec::encode(&(&self.story, self.item, self.files, self.listing))
+    fn signed_by(self, sender: &Identity) -> Self {
+        let (purpose, message) = self.message();
+        Self { signature: sender.sign(purpose, &message), ..self }
+    }
+
+    fn message(&self) -> (&'static str, Vec<u8>) {
+        let files = (&self.story, self.item, self.files, self.listing);
+        match self.origin {
+            None => ("alibi statement of an item 1", codec::encode(&files)),
+            Some(origin) => ("alibi statement of an item 2", codec::encode(&(files, origin))),
+        }
     }
 }
 
 fn hash_of(listed: &[Listed]) -> Hash {
     Hash::of("alibi files of an item 1", listed)
+}
+
+fn hash_of_policy(policy: &Policy) -> Hash {
+    Hash::of("alibi policy of an item 1", &policy.canonical())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn origin(nonce: u8, country: &str, first_day: u16) -> Origin {
+        Origin::new([nonce; 16], &Policy::new(country.parse().ok(), false), Day(first_day))
+    }
+
+    /// Outboxes and certificates keep origins, so no release may make another tag of one.
+    #[test]
+    fn a_tag_changes_with_its_nonce_story_policy_and_first_day() {
+        let tag = origin(1, "CN", 9).tag(Some("harbour"));
+        assert_eq!(tag.to_string(), "PINNED");
+        assert_ne!(origin(1, "CN", 9).tag(Some("docks")), tag);
+        for other in [origin(2, "CN", 9), origin(1, "RU", 9), origin(1, "CN", 8)] {
+            assert_ne!(other.tag(Some("harbour")), tag);
+        }
+    }
+
+    #[test]
+    fn a_statement_holds_only_with_the_origin_of_its_tag() {
+        let sender = Identity::from_seed([1; 32]);
+        let own =
+            Statement::new(&sender, "harbour".into(), ItemTag([0; 16]), &[]).with_origin(&sender, origin(1, "CN", 9));
+        assert!(own.is_signed() && !Statement { origin: None, ..own.clone() }.is_signed());
+        assert!(!Statement { origin: Some(origin(1, "CN", 10)), ..own }.signed_by(&sender).is_signed());
+    }
 }

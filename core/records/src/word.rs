@@ -1,15 +1,18 @@
 //! The log's signed word on every attempt at one item, in a size that does not grow with the item's.
 
+pub mod released;
+
 use std::collections::BTreeSet;
 
 use alibi_base::{Hash, Identity, PublicKey, Signature, codec};
 use alibi_proof::{Borders, Disc, Policy, Reason, Terms, Timing, Timings};
 use serde::{Deserialize, Serialize};
 
-use crate::Network;
 use crate::receipts::{Attempts, Content, Day, ItemTag, Link};
+use crate::snapshot::Entry;
+use crate::{Disowned, Network};
 
-const PURPOSE: &str = "alibi word on an item 1";
+const PURPOSE: &str = "alibi word on an item 2";
 
 alibi_base::byte_string!(
     /// How an anchor's key begins.
@@ -30,16 +33,33 @@ pub struct Word {
     pub last_day: Day,
     pub given_on: Day,
     pub policy: Policy,
-    /// Readers go by [`Self::content`], since a log of 0.7.0 signed this although receipts were lacking.
-    pub content_proved: bool,
+    /// Its verdict heeds every loss that the log has on record from this day on.
+    pub since: Day,
     pub attempts: Attempts,
     /// Those of the Proved round trips, the one with the least time to spare first.
     pub circuits: Vec<Worst>,
     /// The Proved round trips on circuits that did not fit.
     pub left_out: u64,
-    /// Every anchor that the saved proofs rest on, with those behind a proved disc. `None` if they are too many, or not
-    /// all known. Readers go by [`Self::anchors`].
+    /// As in [`Grounds::anchors`].
     pub rests_on: Option<BTreeSet<KeyStart>>,
+}
+
+/// What an item's proofs rest on. It is enough to hold them to any later list of disowned anchors.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grounds {
+    /// Every anchor of its Proved round trips, with those behind a proved disc. `None` if they are too many, or not all known.
+    pub anchors: Option<BTreeSet<KeyStart>>,
+    /// None of those round trips was later.
+    pub last_day: Day,
+}
+
+/// How a disowning bears on an item. Each names the anchor.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Fall {
+    #[error("it rests on {0}")]
+    Certain(String),
+    #[error("its anchors are not all known, so it may rest on {0}")]
+    Possible(String),
 }
 
 /// All of a circuit that a proof uses. Circuits that differ only in their volunteers share one.
@@ -77,6 +97,25 @@ impl KeyStart {
     pub fn of(key: &PublicKey) -> Self {
         Self(*key.0.first_chunk().expect("a key is longer"))
     }
+
+    /// An anchor's own, and those of the anchors that its disc was proved from.
+    pub fn behind(anchor: &Entry) -> impl Iterator<Item = Self> {
+        let others =
+            anchor.root().into_iter().flat_map(|it| it.timers.iter().copied().map(Self).chain([Self::of(&it.anchor)]));
+        others.chain([Self::of(&anchor.key)])
+    }
+}
+
+impl Grounds {
+    pub const UNKNOWN: Self = Self { anchors: None, last_day: Day(u16::MAX) };
+
+    pub fn fall(&self, list: &Disowned) -> Option<Fall> {
+        match &self.anchors {
+            Some(all) => list.find(self.last_day, |key| all.contains(&KeyStart::of(key))).map(Fall::Certain),
+            // An attempt that the log has lost may be of any day.
+            None => list.find(Day(u16::MAX), |_| true).map(Fall::Possible),
+        }
+    }
 }
 
 impl Word {
@@ -85,14 +124,11 @@ impl Word {
     pub const MOST_ANCHORS: usize = 200;
 
     pub fn content(&self) -> Content {
-        // As in an audit, the log may have lost a session unseen on a day whose witnesses are lost.
-        let is_witnessed = self.attempts.founded < Some(self.first_day);
-        self.attempts.content().given(self.content_proved && self.attempts.proved > 0 && is_witnessed)
+        self.attempts.content()
     }
 
-    /// `None` if any anchor may have timed the item, as one may a round trip that has no receipt.
-    pub fn anchors(&self) -> Option<&BTreeSet<KeyStart>> {
-        self.rests_on.as_ref().filter(|_| self.attempts.is_counted())
+    pub fn grounds(&self) -> Grounds {
+        Grounds { anchors: self.rests_on.clone(), last_day: self.last_day }
     }
 
     /// Leaves out the circuits with the most time to spare, until it fits.
@@ -112,9 +148,13 @@ impl Word {
 
 impl SignedWord {
     pub fn verify(&self, network: &Network) -> Option<&Word> {
-        let signed = codec::encode(&self.word);
-        network.log_keys.iter().any(|key| key.verifies(PURPOSE, &signed, &self.signature)).then_some(&self.word)
+        is_the_logs(network, PURPOSE, &self.word, &self.signature).then_some(&self.word)
     }
+}
+
+fn is_the_logs(network: &Network, purpose: &str, word: &impl Serialize, signature: &Signature) -> bool {
+    let signed = codec::encode(word);
+    network.log_keys.iter().any(|key| key.verifies(purpose, &signed, signature))
 }
 
 impl Way {

@@ -10,7 +10,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use alibi_base::{Hash, Identity, Peer};
-use alibi_records::receipts::{Attempt, ItemMark, MOST_ATTEMPTS, SessionId};
+use alibi_records::receipts::{Attempt, ItemMark, SessionId};
+
+const MOST_ATTEMPTS: usize = 1_000;
 use alibi_records::witness::{GroupName, Standing, WitnessSet};
 use alibi_rpc::{Call, Node};
 use parking_lot::Mutex;

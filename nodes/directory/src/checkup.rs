@@ -35,8 +35,6 @@ pub struct Checkup {
     pub unreached: Vec<SocketAddr>,
     /// Whether it lists an inbox that would store no message.
     pub inbox_down: bool,
-    /// Whether its inbox stores, but is of a release that editors cannot fetch from.
-    pub is_inbox_outdated: bool,
     /// Why it cannot write its roll, without which it confirms no item.
     pub roll_fault: Option<String>,
     /// `None` while it is still looking. It tells what it finds when it is asked again with the same nonce.

@@ -15,10 +15,10 @@ use alibi_base::{Home, Peer, PublicKey, Stamp};
 use alibi_net::clock;
 use alibi_onion::NodeKeys;
 use alibi_onion::survey::Bond;
-use alibi_records::Network;
 use alibi_records::masthead::SignedMasthead;
 use alibi_records::roster::Role;
 use alibi_records::snapshot::{Anchors, Delta, SignedHead, SnapshotId};
+use alibi_records::{Disowned, Network};
 use alibi_replica::{Group, Unavailable};
 use alibi_rpc::Node;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
@@ -29,8 +29,8 @@ use self::entries::Entries;
 use self::look_ups::LookUps;
 use self::memory::Memory;
 use crate::calls::{
-    Compare, Confer, Conferred, Feed, Follow, GetDeltas, GetReleasedMarks, GetSnapshot, KeepReleasedMark, Progress,
-    Redeem, Remind, Report, SetFull, Show,
+    Compare, Confer, Conferred, Feed, Follow, GetDeltas, GetDisowned, GetReleasedMarks, GetSnapshot, KeepReleasedMark,
+    Progress, Redeem, Remind, Report, SetFull, Show,
 };
 use crate::desk::GetMasthead;
 use crate::surveys::{Dispatch, Surveys};
@@ -189,6 +189,11 @@ impl Follower {
     /// Asks the directory for a snapshot's head and anchors. `None` is its word that it has none of that number.
     pub async fn snapshot(&self, number: u64) -> Result<Option<(SignedHead, Arc<Anchors>)>, Error> {
         self.0.group().call_soonest(&GetSnapshot(number), TIMEOUT).await
+    }
+
+    /// For endpoints, to pass on to their clients.
+    pub async fn disowned(&self) -> Result<Disowned, Error> {
+        self.0.group().call_any(&GetDisowned, TIMEOUT).await
     }
 
     /// One that the view has had lately.

@@ -172,6 +172,8 @@ enum Callers {
     Historians,
     /// Those who may read some of the log.
     Readers,
+    /// Those, and the endpoints that ask on a reporter's behalf.
+    Judges,
 }
 
 impl Server {
@@ -192,6 +194,7 @@ impl Server {
                 Callers::Gatekeepers => matches!(role(), Some(Role::Endpoint { .. } | Role::Log { .. })),
                 Callers::Shards => matches!(role(), Some(Role::Log { .. })),
                 Callers::Readers => matches!(role(), Some(Role::Editor { .. } | Role::Client)),
+                Callers::Judges => matches!(role(), Some(Role::Editor { .. } | Role::Client | Role::Endpoint { .. })),
                 Callers::Followers | Callers::Historians => {
                     role().is_some_and(|role| role.is_node() || matches!(role, Role::Editor { .. }))
                 }
@@ -207,7 +210,12 @@ impl Server {
             Callers::Operator | Callers::Replicas => false,
             Callers::Followers => self.role(key).is_some_and(|role| !role.is_node()),
             Callers::Historians => self.role(key).is_some_and(|role| !matches!(role, Role::Log { .. })),
-            Callers::Endpoints | Callers::Surveyors | Callers::Gatekeepers | Callers::Shards | Callers::Readers => true,
+            Callers::Endpoints
+            | Callers::Surveyors
+            | Callers::Gatekeepers
+            | Callers::Shards
+            | Callers::Readers
+            | Callers::Judges => true,
         }
     }
 

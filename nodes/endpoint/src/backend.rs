@@ -5,12 +5,12 @@ use std::time::Instant;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_directory::Follower;
-use alibi_log::{FindAttempts, Submitter, Witnesses};
+use alibi_log::{Inquiries, Submitter, Witnesses};
 use alibi_net::clock;
 use alibi_onion::watch::Pulse;
 use alibi_planner::Planners;
 use alibi_protocol::{Down, Vouched, advice};
-use alibi_records::receipts::{Body, ItemMark, NotSaved, SessionId};
+use alibi_records::receipts::NotSaved;
 use alibi_records::registration::Registrar;
 use alibi_records::{Confirmation, DirectoryReplica};
 use alibi_rpc::Node;
@@ -36,7 +36,7 @@ pub struct Backend {
     pub streams: Streams,
     pub stored: Arc<crate::stored::Stored>,
     pub inboxes: crate::inboxes::Trials,
-    pub attempt_notes: Option<crate::attempts::AttemptNotes>,
+    pub inquiries: Inquiries,
     pub senders: Senders,
     pub failed_setups: Mutex<crate::flood::FailedSetups>,
     pub pulse: Arc<Mutex<Pulse>>,
@@ -85,9 +85,8 @@ impl Backend {
                 let (saved, lacks_witnesses) = self.ailments.watching(tried).await;
                 Down::LogTried(saved.and(if lacks_witnesses { Err(NotSaved::Unwitnessed) } else { Ok(()) }))
             }
-            Question::Attempts { question, mut known, trips, needs_notes } => {
-                known.extend(self.noted_attempts(&question, needs_notes).await?);
-                Down::Attempts(self.ailments.watching(self.log.attempts(question, &known, trips)).await?)
+            Question::Inquiry { client, item, running } => {
+                Down::Findings(crate::newsroom::findings(self, client, item, running).await?.into())
             }
             Question::TryInbox(service) => {
                 if let Some(listed) = self.inboxes.instead_of(&service) {
@@ -99,22 +98,11 @@ impl Backend {
             }
             Question::Save { context, run, patience } => {
                 let (id, began) = (run.id(), Instant::now());
-                let may_send = matches!(run.body, Body::Open { .. } | Body::Claims(_));
-                let attempt = context.session.attempt().filter(|_| may_send);
                 let saved = self.ailments.watching(self.log.submit_with(patience, context, run)).await;
                 self.saving_time.record(began.elapsed());
-                if let (Ok(_), Some(notes), Some(attempt)) = (&saved, &self.attempt_notes, attempt) {
-                    notes.note(attempt);
-                }
                 saved.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)
             }
         })
-    }
-
-    /// `None` if the inbox's word `is_needed`, and does not come.
-    pub async fn noted_attempts(&self, question: &FindAttempts, is_needed: bool) -> Option<Vec<SessionId>> {
-        let Some(notes) = &self.attempt_notes else { return Some(Vec::new()) };
-        notes.recall(ItemMark::new(&question.client, question.item), is_needed).await
     }
 
     async fn plan(&self, client: PublicKey, request: &advice::Request) -> Option<Box<Vouched>> {

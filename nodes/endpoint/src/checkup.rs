@@ -10,7 +10,7 @@ use alibi_net::clock;
 use alibi_records::DirectoryReplica;
 use alibi_rpc::Node;
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, OptionFuture, Shared, join_all};
+use futures_util::future::{BoxFuture, Shared, join_all};
 use quick_cache::sync::Cache;
 use tokio::time::timeout;
 
@@ -57,13 +57,11 @@ impl Examinee {
         let shards = 0..roster.log_shards();
         let replicas = shards.clone().flat_map(|shard| roster.log_replicas(shard)).chain(of_directory);
         let others = replicas.chain(roster.planners()).chain(self.backend.witnesses.set().members);
-        let notes = self.backend.attempt_notes.as_ref();
-        let (read, shards, unreached, inbox_down, is_outdated, stores, noted) = tokio::join!(
+        let (read, shards, unreached, inbox_down, stores, noted) = tokio::join!(
             timeout(Examine::TRYING, directory.refresh()),
             join_all(shards.map(|shard| log.try_saving(shard, Examine::TRYING))),
             self.backend.unreached(others.collect()),
             inboxes::any_is_down(&self.services, Examine::TRYING),
-            OptionFuture::from(notes.map(|notes| notes.is_inbox_outdated(Examine::TRYING))),
             timeout(Examine::TRYING, search.clone()),
             timeout(Examine::TRYING, self.backend.stored.try_noting()),
         );
@@ -72,7 +70,6 @@ impl Examinee {
             reads_directory: matches!(read, Ok(Ok(()))),
             shards,
             inbox_down,
-            is_inbox_outdated: !inbox_down && is_outdated == Some(true),
             roll_fault: noted.unwrap_or_else(|late| Err(late.into())).err().map(|why| why.to_string()),
             stores: stores.ok(),
             is_lossy: self.backend.ailments.is_lossy(),

@@ -4,11 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
-use alibi_log::FindAttempts;
 use alibi_planner::Report;
 use alibi_protocol::advice;
 use alibi_protocol::{Claims, Down, LeaseRequest, Up};
-use alibi_records::receipts::{Context, Hop, NotSaved, Run, SessionId};
+use alibi_records::receipts::{Context, Day, Hop, ItemTag, NotSaved, Run, SessionId};
 
 use crate::caller::Caller;
 use crate::leases::{self, Directory};
@@ -43,12 +42,11 @@ pub enum Question {
         patience: Duration,
     },
     TryLog(PublicKey),
-    /// See [`Up::AttemptsAfter`].
-    Attempts {
-        question: FindAttempts,
-        known: Vec<SessionId>,
-        trips: Option<u64>,
-        needs_notes: bool,
+    /// See [`Up::Inquiry`].
+    Inquiry {
+        client: PublicKey,
+        item: Option<(ItemTag, Day)>,
+        running: Option<SessionId>,
     },
     TryInbox(String),
 }
@@ -83,14 +81,7 @@ pub(crate) fn answer(
         Up::Plan { nonce, request } => later(caller, 0, Question::Plan { client: caller.key, nonce, request }),
         Up::Feedback(feedback) => Some(Answer::PassOn(Report::new(&caller.key, feedback))),
         Up::TryLog => later(caller, 0, Question::TryLog(caller.key)),
-        Up::Attempts { item, own, known } => {
-            let question = FindAttempts { client: caller.key, item, own: Some(own) };
-            later(caller, 0, Question::Attempts { question, known, trips: None, needs_notes: false })
-        }
-        Up::AttemptsAfter { item, own, trips, known, needs_notes } => {
-            let question = FindAttempts { client: caller.key, item, own: Some(own) };
-            later(caller, 0, Question::Attempts { question, known, trips: Some(trips), needs_notes })
-        }
+        Up::Inquiry { item, running } => later(caller, 0, Question::Inquiry { client: caller.key, item, running }),
         Up::TryInbox(service) => later(caller, 0, Question::TryInbox(service)),
         Up::Claims(claims) => save(directory, caller, claims),
     }

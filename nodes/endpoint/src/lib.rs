@@ -4,7 +4,6 @@
 //! log. Each thread owns a socket and the circuits that arrive on it, and shares nothing on a round trip's path.
 
 mod ailments;
-mod attempts;
 mod backend;
 mod caller;
 mod checkup;

@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use alibi_base::{Hash, PublicKey, codec};
+use alibi_base::{PublicKey, codec};
 use alibi_directory::Follower;
 use alibi_directory::desk::{AskInbox, GetMasthead};
 use alibi_inbox::Name;
-use alibi_log::FindAttempts;
+use alibi_protocol::Findings;
 use alibi_protocol::mail::{self, Answer, Ask};
-use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request};
-use alibi_records::receipts::check_story;
+use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply};
+use alibi_records::Disowned;
+use alibi_records::receipts::{Day, ItemTag, SessionId, check_story};
 use alibi_records::roster::Role;
 use alibi_rpc::Node;
 
@@ -33,32 +34,36 @@ pub async fn masthead(directory: Follower, call: GetMasthead) -> Reply {
 
 /// By a confirmed read that begins after the request came.
 pub async fn bureaus(directory: Follower) -> Reply {
-    if directory.refresh().await.is_err() {
-        return Reply::Failed(Failure::NoDirectory);
-    }
+    let Ok(disowned) = disowned(&directory).await else { return Reply::Failed(Failure::NoDirectory) };
     let view = directory.view();
     let instances = view.roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. }));
     let placed = instances.filter_map(|node| Some((&node.name, view.roster.surveyed(&node.key)?)));
-    let disowned = BTreeMap::from_iter(view.roster.members().filter_map(|member| match member.role {
-        Role::Disowned { from } => Some((member.key, from)),
-        _ => None,
-    }));
-    let disownings = (!disowned.is_empty()).then(|| Hash::of("alibi disownings 1", &disowned));
-    Reply::Body(codec::encode(&(Vec::<(_, alibi_proof::Disc)>::from_iter(placed), disownings)))
+    Reply::Body(codec::encode(&(Vec::<(_, alibi_proof::Disc)>::from_iter(placed), disowned)))
 }
 
-pub async fn attempts(backend: Arc<Backend>, client: PublicKey, request: Request) -> Reply {
-    let log = &backend.log;
-    let found = match request {
-        Request::Attempts { item, mut known } => {
-            let question = FindAttempts { client, item, own: None };
-            known.extend(backend.noted_attempts(&question, false).await.unwrap_or_default());
-            log.attempts(question, &known, None).await.map(|it| codec::encode(&it))
+/// `None` if she must ask again.
+pub async fn findings(
+    backend: &Backend,
+    client: PublicKey,
+    item: Option<(ItemTag, Day)>,
+    running: Option<SessionId>,
+) -> Option<Findings> {
+    let item = match item {
+        Some((tag, first_day)) => {
+            let (attempts, grounds) = backend.inquiries.attempts(client, tag, first_day, running).await?;
+            Some((tag, attempts, grounds))
         }
-        Request::Disowned { item } => log.attempts_if_disowned(client, item).await.map(|it| codec::encode(&it)),
-        _ => return Reply::Failed(Failure::Malformed),
+        None => None,
     };
-    found.map_or(Reply::Done, Reply::Body)
+    let disowned = disowned(&backend.directory).await.ok()?;
+    Some(Findings { item, disowned, today: Day::of(std::time::UNIX_EPOCH + alibi_net::clock::wall()) })
+}
+
+/// By a confirmed read that begins now.
+async fn disowned(directory: &Follower) -> Result<Option<Disowned>, alibi_directory::Error> {
+    directory.refresh().await?;
+    let has_any = directory.view().roster.members().any(|member| matches!(member.role, Role::Disowned { .. }));
+    if has_any { directory.disowned().await.map(Some) } else { Ok(None) }
 }
 
 /// Answers the directory's replicas, each of which has checked that its caller may ask that.

@@ -5,7 +5,7 @@ use std::thread;
 
 use alibi_base::Home;
 use alibi_directory::{Follower, Marker};
-use alibi_log::{Submitter, Witnesses};
+use alibi_log::{Census, Inquiries, Submitter, Witnesses};
 use alibi_net::udp::{self, Lane};
 use alibi_net::{clock, suspend};
 use alibi_onion::watch::Pulse;
@@ -58,6 +58,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         tokio::spawn(alibi_log::pass_on_marks(home.data(), directory.clone()));
         let stored = crate::stored::Stored::start(home, &config.services, Marker::of(&identity, directory.clone()));
         let witnesses = Witnesses::new(&node, &network)?.following(home);
+        let inquiries = Inquiries::new(Census::new(node.clone(), home.clone(), directory.clone(), witnesses.clone()));
         let backend = Arc::new(Backend {
             node: node.clone(),
             witnesses: witnesses.clone(),
@@ -72,7 +73,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             streams: Streams::new(Handle::current()),
             inboxes: crate::inboxes::Trials::new(&config.services, stored.clone()),
             stored,
-            attempt_notes: crate::attempts::AttemptNotes::start(&config.services),
+            inquiries,
             senders: Default::default(),
             failed_setups: Default::default(),
             pulse: Arc::new(Pulse::new(keys.clone()).into()),

@@ -48,9 +48,7 @@ impl Services {
         let reply = match request {
             Request::Message { service, body } => self.forward(&service, &body).await.map(Reply::Body),
             Request::Stream { id, step } => self.step(client, id, bell_for(id), step).await,
-            Request::Masthead { .. } | Request::Disowned { .. } | Request::Attempts { .. } | Request::Bureaus => {
-                Err(Failure::Malformed)
-            }
+            Request::Masthead { .. } | Request::Bureaus => Err(Failure::Malformed),
         };
         reply.unwrap_or_else(Reply::Failed)
     }

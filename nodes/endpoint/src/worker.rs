@@ -27,7 +27,7 @@ use crate::backend::Backend;
 use crate::config::{Protocol, Service};
 use crate::errands::Errands;
 use crate::framed::Framed;
-use crate::newsroom::{attempts, masthead};
+use crate::newsroom::masthead;
 use crate::porch::{Held, Porch};
 use crate::services::Services;
 use crate::{Asker, Errand, Reception, Waiting};
@@ -267,10 +267,6 @@ impl Worker {
         }
         if let Request::Masthead { story, nonce } = request {
             let told = masthead(self.backend.directory.clone(), GetMasthead { reporter: client, story, nonce });
-            return self.errands.start(async move { Done::Reply(asker, told.await) });
-        }
-        if matches!(request, Request::Disowned { .. } | Request::Attempts { .. }) {
-            let told = attempts(self.backend.clone(), client, request);
             return self.errands.start(async move { Done::Reply(asker, told.await) });
         }
         let (services, bells) = (self.services.clone(), self.bells.clone());

@@ -13,7 +13,6 @@ pub mod mail;
 mod opening;
 mod partial;
 mod pieces;
-mod released;
 pub mod roll;
 mod server;
 mod store;

@@ -36,12 +36,6 @@ impl Store {
                 Err(Failure::Refused("it is too long for a key".into()))
             }
             Ask::Inspect(file) => self.parcels.inspect(file).map(|()| Answer::Inspected),
-            Ask::NoteAttempt(attempt) => self
-                .stores
-                .note_attempt(attempt)
-                .map(|()| Answer::Noted)
-                .map_err(|why| Failure::Refused(why.to_string())),
-            Ask::Attempts(item) => self.stores.attempts_at(item).map(Answer::Attempts).or(Err(Failure::StoresUnread)),
             Ask::Put { story, label, size, sha256, offset, bytes } => {
                 // Release 0.7.0 stored replies under their bare labels.
                 let names = [label.name_under(story), label.to_string()].map(|name| Manifest { name, size, sha256 });
@@ -73,9 +67,15 @@ impl Store {
 
     /// A reply's label names no item, so its reporter checks its story.
     fn check_story(&self, label: Label, story: Shelf) -> Result<(), Failure> {
+        let item = Label { kind: Kind::Item, id: label.id, shelf: story };
         match label.kind {
             Kind::Reply => Ok(()),
-            Kind::Fetched | Kind::Key => self.parcels.expect(Label { kind: Kind::Item, id: label.id, shelf: story }),
+            Kind::Key => self.parcels.expect(item),
+            // Every bureau gets this word. Its sender heeds it only on a shelf that the item's cover names.
+            Kind::Fetched => self.parcels.expect(item).or_else(|why| {
+                let others = self.parcels.list(|it| (it.kind, it.id) == (item.kind, item.id))?;
+                others.is_empty().then_some(()).ok_or(why)
+            }),
             Kind::Item => Err(Failure::Refused("only reporters send items".into())),
         }
     }

@@ -24,7 +24,8 @@ pub struct Begun {
     #[serde(flatten)]
     pub manifest: Manifest,
     /// How earlier releases named the first attempt.
-    pub tag: Option<u32>,
+    #[serde(rename = "tag")]
+    _tag: Option<u32>,
 }
 
 /// The pieces that the upload lacks. `None` unless all its parts are there.

@@ -9,7 +9,6 @@ use alibi_protocol::service::{INBOX_IS_WELL, INBOX_STORED};
 use anyhow::Context;
 
 use crate::item::Name;
-use crate::released::Earlier;
 use crate::stores::{OWN, Parcels, Stores, Wait};
 use crate::uploads::{Uploads, Visit};
 use alibi_protocol::upload::{Answer, Ask};
@@ -20,7 +19,6 @@ pub struct Store {
     pub(crate) stores: Stores,
     pub(crate) parcels: Parcels,
     pub(crate) uploads: Uploads,
-    earlier: Earlier,
     /// Keeps a second inbox out of the folder.
     _lock: Option<File>,
 }
@@ -41,7 +39,7 @@ impl Store {
         let lock = lock(&stores, std::path::absolute(folder)?).with_context(|| folder.display().to_string())?;
         stores.mark_new();
         let (parcels, uploads) = (Parcels::new(stores.clone()), Uploads::new(stores.clone()));
-        Ok(Self { parcels, uploads, earlier: Earlier::new(stores.clone()), stores, _lock: lock })
+        Ok(Self { parcels, uploads, stores, _lock: lock })
     }
 
     /// It blocks until what the answer says is on disk.
@@ -49,7 +47,6 @@ impl Store {
         match ask {
             Ask::Offer { secret, manifest } => self.uploads.offer(manifest.id(&secret), manifest, visit),
             Ask::Piece { id, index, bytes } => self.uploads.take_piece(id, index, bytes),
-            Ask::Recall { sha256, uploads } => Answer::Recalled(self.earlier.recall(sha256, uploads)),
         }
     }
 

@@ -148,7 +148,7 @@ mod tests {
     use std::path::Path;
 
     use alibi_base::Hash;
-    use alibi_protocol::upload::{Ask, Counted, measure};
+    use alibi_protocol::upload::measure;
 
     use super::*;
     use crate::Store;
@@ -190,19 +190,5 @@ mod tests {
             crate::remove(&site.path().join("a"), Some(&site.path().join("stores.toml")), &[name]).unwrap();
             assert!(!begun.exists());
         }
-    }
-
-    #[test]
-    fn an_inbox_that_starts_without_its_own_folder_doubts_only_the_uploads_that_were_there() {
-        let (site, [(old, manifest), (new, _)]) = (tempfile::tempdir().unwrap(), ["old", "new"].map(file));
-        open(site.path(), "").uploads.offer(old, manifest, &Visit::default());
-        drop(open(site.path(), "'b', 'c'"));
-        fs::remove_dir_all(site.path().join("a")).and_then(|()| fs::write(site.path().join("a"), "")).unwrap();
-        let uploads = [old, new].map(|id| Counted { id, attempts: Vec::new(), bytes: 0 }).into();
-        let told = open(site.path(), "'b', 'c'").answer(Ask::Recall { sha256: Hash::ZERO, uploads }, &Visit::default());
-        assert!(
-            matches!(&told, Answer::Recalled(all) if all.len() == 1 && all[0].id == old && all[0].has_more),
-            "{told:?}"
-        );
     }
 }

@@ -7,7 +7,9 @@ use alibi_base::{Hash, PublicKey, Shares, Stamp};
 use alibi_directory::{Follower, View};
 use alibi_net::clock;
 use alibi_records::credential::Credential;
-use alibi_records::receipts::{Circuit, Circuits, Context, NotSaved, Run, SNAPSHOT_LOST, Verdicts, check_signatures};
+use alibi_records::receipts::{
+    Body, Circuit, Circuits, Context, Day, NotSaved, Run, SNAPSHOT_LOST, Verdicts, check_signatures,
+};
 use alibi_records::snapshot::SnapshotId;
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -93,11 +95,6 @@ impl Checker {
         }
     }
 
-    /// That of a run which was checked a moment ago.
-    pub fn circuit(&self, context: &Hash) -> Option<Arc<Circuit>> {
-        self.circuits.get(context)
-    }
-
     /// Whether runs are waiting for the directory, or soon may be.
     pub fn is_cut_off(&self) -> bool {
         !self.directory.is_fresher_than(IN_TOUCH)
@@ -105,7 +102,7 @@ impl Checker {
     }
 
     /// Checks and judges each run, the cheap refusals first. It waits for nothing, but is heavy on the CPU.
-    pub fn check(&self, Submit { contexts, credentials, runs }: Submit) -> Checked {
+    pub fn check(&self, Submit { contexts, credentials, runs }: Submit, today: Day) -> Checked {
         let take = |(client, credential)| (client, self.take_credential(client, credential));
         let (shown, now) = (HashMap::from_iter(credentials.into_iter().map(take)), clock::now());
         let admit = |context: &Arc<Context>| {
@@ -126,8 +123,11 @@ impl Checker {
             circuits.into_iter().map(|circuit| circuit.and_then(still_admitted)).collect()
         };
         let mut snapshots = HashMap::default();
-        let judged: Vec<_> =
-            circuits.into_iter().zip(runs).map(|(circuit, run)| self.judge(circuit?, run, &mut snapshots)).collect();
+        let judged: Vec<_> = circuits
+            .into_iter()
+            .zip(runs)
+            .map(|(circuit, run)| self.judge(circuit?, run, today, &mut snapshots))
+            .collect();
 
         let passed = judged.iter().flatten().map(|judged| judged.circuit.signature(&judged.run));
         let mut signed = check_signatures(passed).into_iter();
@@ -155,10 +155,15 @@ impl Checker {
         &self,
         circuit: Arc<Circuit>,
         run: Run,
+        today: Day,
         snapshots: &mut HashMap<SnapshotId, Known>,
     ) -> Result<Judged, NotSaved> {
         if !run.is_well_formed() || run.claims().iter().any(|claim| claim.snapshot.number == 0) {
             return Err(NotSaved::Malformed);
+        }
+        // Otherwise the loss of this session would be on record for a day that its item's verdict does not look at.
+        if run.is_opening() && run.body != Body::DELIVERY && circuit.context().session.first_day > Some(today) {
+            return Err(NotSaved::BeforeFirstDay);
         }
         // Every claim is tried, so that all the snapshots that are missing get fetched together.
         let verdicts = run.claims().iter().filter_map(|claim| {

@@ -18,12 +18,15 @@ pub struct Gate {
     /// This replica's key.
     pub own: PublicKey,
     pub directory: Follower,
+    /// Whether it also lets in the nodes that [count an item's attempts](crate::Census), for what shows no record.
+    pub admits_counters: bool,
 }
 
 impl Gate {
     /// Whether a key is worth [admitting](Self::admit): an editor's, or a reporter's whose credential is at hand.
     pub fn has_heard_of(&self, key: &PublicKey) -> bool {
-        self.directory.view().roster.role(key).is_some_and(is_reader) || self.directory.admit(key, None).is_some()
+        self.directory.view().roster.role(key).is_some_and(|role| self.lets_in(role))
+            || self.directory.admit(key, None).is_some()
     }
 
     /// Fetches a reporter's credential. Returns whether the directory answered.
@@ -36,7 +39,7 @@ impl Gate {
         match tokio::time::timeout(READ_PATIENCE, self.directory.role_now(reader)).await {
             // The last news that a removed replica gets has no people in it.
             Ok(Ok(role)) if self.directory.view().roster.is_node(&self.own) => {
-                role.filter(is_reader).ok_or(Error::Denied)
+                role.filter(|role| self.lets_in(role)).ok_or(Error::Denied)
             }
             _ => {
                 metrics::counter!("alibi_log_cut_off_reads_total").increment(1);
@@ -44,8 +47,12 @@ impl Gate {
             }
         }
     }
+
+    fn lets_in(&self, role: &Role) -> bool {
+        matches!(role, Role::Editor { .. } | Role::Client) || self.admits_counters && is_counter(role)
+    }
 }
 
-fn is_reader(role: &Role) -> bool {
-    matches!(role, Role::Editor { .. } | Role::Client)
+pub fn is_counter(role: &Role) -> bool {
+    matches!(role, Role::Endpoint { .. } | Role::Log { .. })
 }

@@ -1,16 +1,14 @@
 //! The leader's path for a write: gather calls, check their runs, commit them, and only then answer.
 
 mod opening;
-mod pacing;
 
 use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use alibi_base::Hash;
-use alibi_records::receipts::{Context, Day, NotSaved, Saved, with_encoding};
-use alibi_replica::{Replica, Unavailable, Writer};
+use alibi_records::receipts::{Context, Day, NotSaved, Run, Saved, with_encoding};
+use alibi_replica::{Replica, Unavailable};
 use foldhash::HashSet;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore, oneshot};
@@ -62,17 +60,14 @@ struct Worker {
     checker: Checker,
     replica: Replica<Log>,
     calendar: Calendar,
-    witnesses: Writer,
     cores: Semaphore,
     compared: OnceCell<()>,
-    pacing: Mutex<pacing::Pacing>,
 }
 
 impl Intake {
-    pub fn start(checker: Checker, replica: Replica<Log>, calendar: Calendar, witnesses: Writer) -> Self {
+    pub fn start(checker: Checker, replica: Replica<Log>, calendar: Calendar) -> Self {
         let cores = Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get));
-        let (compared, pacing) = Default::default();
-        let worker = Arc::new(Worker { checker, replica, calendar, witnesses, cores, compared, pacing });
+        let worker = Arc::new(Worker { checker, replica, calendar, cores, compared: OnceCell::new() });
         tokio::spawn(forget_idle_circuits(Arc::downgrade(&worker)));
         let it = worker.clone();
         let calls = Arc::new(Batcher::start(PACE, move |batch| it.clone().handle(batch)));
@@ -85,7 +80,7 @@ impl Intake {
         if weight > Submit::MOST {
             return Err(Unavailable::TooLarge);
         }
-        let openings = Vec::from_iter(call.runs.iter().map(|run| run.is_opening().then_some(run.context)));
+        let openings = Vec::from_iter(call.runs.iter().map(Run::is_opening));
         let mut answers = match self.room.clone().try_acquire_many_owned(weight as u32) {
             Ok(room) => {
                 let (answer, answered) = oneshot::channel();
@@ -96,10 +91,11 @@ impl Intake {
             Err(_) => vec![Err(NotSaved::Busy); call.runs.len()],
         };
         self.worker.replica.in_force()?;
-        let saved = answers.iter_mut().zip(openings).filter(|(answer, _)| answer.is_ok());
-        let opened = Vec::from_iter(saved.filter_map(|(answer, context)| Some((answer, context?))));
-        if !opened.is_empty() {
-            self.confirm(opened).await;
+        let opened = Vec::from_iter(answers.iter_mut().zip(openings).filter(|(it, opens)| *opens && it.is_ok()));
+        if !opened.is_empty()
+            && let Err(why) = self.have_witnessed().await
+        {
+            opened.into_iter().for_each(|(answer, _)| *answer = Err(why));
         }
         for why in answers.iter().filter_map(|answer| answer.as_ref().err()) {
             *self.not_saved.lock().entry(*why).or_default() += 1;
@@ -122,32 +118,6 @@ impl Intake {
         self.worker.calendar.today().await?;
         self.worker.replica.commit_nothing().await?;
         Ok(if opening { self.have_witnessed().await } else { Ok(()) })
-    }
-
-    /// Takes the answers to saved openings, each with its context. One that names an item must be noted as an attempt too.
-    async fn confirm(&self, mut opened: Vec<(&mut Result<Saved, NotSaved>, Hash)>) {
-        let is_early = |context: &Hash| {
-            self.worker.checker.circuit(context).is_some_and(|circuit| {
-                let session = &circuit.context().session;
-                session.item.is_some() && !self.worker.pacing.lock().admits(session.client, Instant::now())
-            })
-        };
-        opened.extract_if(.., |(_, context)| is_early(context)).for_each(|(answer, _)| *answer = Err(NotSaved::Busy));
-        let attempt = |context| Some(self.worker.checker.circuit(context)?.context().session.attempt());
-        let attempts = Vec::from_iter(opened.iter().map(|(_, context)| attempt(context)));
-        let note = async {
-            let all = Vec::from_iter(attempts.iter().flatten().flatten().copied());
-            if all.is_empty() { Ok(()) } else { self.worker.witnesses.note(all, WITNESS_TIME).await }
-        };
-        let (witnessed, noted) = tokio::join!(self.have_witnessed(), note);
-        for ((answer, _), attempt) in opened.into_iter().zip(attempts) {
-            let lack = match attempt {
-                None => Some(NotSaved::NeedContext),
-                Some(Some(_)) if noted.is_err() => Some(NotSaved::Unwitnessed),
-                Some(_) => witnessed.err(),
-            };
-            lack.into_iter().for_each(|why| *answer = Err(why));
-        }
     }
 
     /// A claim that is lost shows as a gap in its session. Only the witnesses can show that a whole session is.
@@ -187,7 +157,6 @@ async fn forget_idle_circuits(worker: Weak<Worker>) {
     for period in 1.. {
         tokio::time::sleep(IDLE_CIRCUIT).await;
         let Some(worker) = worker.upgrade() else { return };
-        worker.pacing.lock().forget_the_idle(Instant::now());
         tokio::task::spawn_blocking(move || worker.checker.enter_period(period));
     }
 }
@@ -238,7 +207,7 @@ impl Worker {
         compared.ok().and_then(Result::ok).ok_or(Unavailable::CatchingUp)?;
         let day = self.calendar.today().await?;
         let (core, worker) = (self.cores.acquire().await, self.clone());
-        let prepare = move || worker.prepare(day, worker.checker.check(call));
+        let prepare = move || worker.prepare(day, worker.checker.check(call, day));
         let (checks, command) = tokio::task::spawn_blocking(prepare).await.map_err(|_| Unavailable::NoQuorum)??;
         drop(core);
         let mut committed = Vec::new().into_iter();

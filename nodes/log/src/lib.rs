@@ -36,7 +36,7 @@ mod upkeep;
 
 pub use alibi_records::receipts::Filter;
 pub use alibi_replica::Witnesses;
-pub use attempts::{FindAttempts, Locate, Vouch};
+pub use attempts::{Census, Inquiries, Locate, Vouch};
 pub use cosigning::Cosigner;
 pub use head::Head;
 pub use node::{Config, Server, create, run};
@@ -46,7 +46,7 @@ pub use prunes::{Prune, Prunes};
 pub use released_mark::pass_on_marks;
 pub use restoring::{Loss, Plan, Restoring};
 pub use retention::{Pruned, SignedPruned};
-pub use shards::{Shards, is_archived};
+pub use shards::{Pinned, Shards, is_archived};
 pub use status::{Status, Totals};
 pub use store::{Snapshots, TILE_LEAVES};
 pub use submitter::{SHARD_SILENCE, Submitter};

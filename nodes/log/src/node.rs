@@ -7,7 +7,7 @@ use alibi_base::{BadInput, Home, Peer, PublicKey};
 use alibi_directory::{Follower, ListedKeys};
 use alibi_records::Network;
 use alibi_records::roster::Role;
-use alibi_replica::{GroupName, Options, Replica, Unavailable, Witnesses, Writer, runtime};
+use alibi_replica::{GroupName, Options, Replica, Unavailable, Witnesses, runtime};
 use alibi_rpc::{Call, Node};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::archiving::{self, Configured};
-use crate::attempts::{Census, FindAttempts, Finder, Locate, Vouch, hand_over};
+use crate::attempts::{Census, FindAttempts, Finder, Locate, Vouch};
 use crate::calendar::Calendar;
 use crate::calls::{
     AskScope, Consistency, EndPrune, FindPrunable, GetStatus, GetWitnesses, HeldSessions, IdleHolds, Latest, Losses,
@@ -23,7 +23,7 @@ use crate::calls::{
 };
 use crate::check::{Checker, IN_TOUCH};
 use crate::cosigning::{Cosigner, Cosigning};
-use crate::gate::Gate;
+use crate::gate::{Gate, is_counter};
 use crate::intake::Intake;
 use crate::reading::Reading;
 use crate::seat::Seat;
@@ -125,7 +125,6 @@ impl Server {
         replica.set_cut_off(true);
         let calendar =
             Calendar::new(&node, replica.clone(), with_role(&directory, |it| matches!(it, Role::Log { .. })));
-        let writer = Writer::new(witnesses.clone(), group, &signing_key);
         let archive = configured.as_ref().map(|it| it.archive.clone());
         let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar, archive));
         let mut tasks = JoinSet::new();
@@ -133,8 +132,7 @@ impl Server {
         // It recovers with its shard meanwhile, and serves nobody. A closed directory gives it deposits, but no roster.
         Seat::in_roster(&directory, key).await;
         let Reading { replica, calendar, .. } = &*log;
-        let intake =
-            Intake::start(Checker::new(shard, directory.clone()), replica.clone(), calendar.clone(), writer.clone());
+        let intake = Intake::start(Checker::new(shard, directory.clone()), replica.clone(), calendar.clone());
         tasks.spawn(calendar.clone().keep());
         tasks.spawn(upkeep::note_date(replica.clone(), calendar.clone()));
         tasks.spawn(intake.clone().watch_directory());
@@ -147,10 +145,10 @@ impl Server {
         tasks.spawn(cosigning.clone().keep_offering(log.clone()));
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
         tasks.spawn(log.clone().settle_doubts());
-        tasks.spawn(hand_over(log.clone(), witnesses.clone(), writer));
-        let census = Census::new(node.clone(), directory.clone(), witnesses.clone());
+        let census = Census::new(node.clone(), home.clone(), directory.clone(), witnesses.clone());
         serve_readers(&node, &log, move |log, reader, role, call: Vouch| census.clone().vouch(log, reader, role, call));
-        let [gate, inquirer] = [(); 2].map(|()| Gate { own: key, directory: directory.clone() });
+        let [gate, inquirer] =
+            [(); 2].map(|()| Gate { own: key, directory: directory.clone(), admits_counters: false });
         node.inquire_about_strangers(move |key| inquirer.clone().inquire(key));
         let (it, reading, named) = (intake.clone(), log.clone(), witnesses.clone());
         let is_endpoint = with_role(&directory, |role| matches!(role, Role::Endpoint { .. }));
@@ -202,12 +200,11 @@ fn serve(node: &Node, log: Arc<Reading>, cosigning: Arc<Cosigning>, intake: Inta
     let finder = Finder::new(log.clone());
     let it = finder.clone();
     serve_readers(node, &log, move |_, reader, role, call: Locate| it.clone().locate(reader, role, call));
-    let asker = with_role(&log.directory, |role| matches!(role, Role::Endpoint { .. } | Role::Log { .. }));
-    node.serve(asker, move |_, call: FindAttempts| finder.clone().find(call));
-    serve_readers(node, &log, move |log, _, role, Latest| cosigning.clone().latest(log, role));
-    serve_readers(node, &log, |log, _, _, call: Consistency| log.consistency(call));
+    node.serve(with_role(&log.directory, is_counter), move |_, call: FindAttempts| finder.clone().find(call));
+    serve_through(true, node, &log, move |log, _, role, Latest| cosigning.clone().latest(log, role));
+    serve_through(true, node, &log, |log, _, _, call: Consistency| log.consistency(call));
     serve_readers::<AskScope, _>(node, &log, Reading::scope);
-    serve_readers(node, &log, |log, _, _, days: Losses| log.losses(days));
+    serve_through(true, node, &log, |log, _, _, days: Losses| log.losses(days));
     serve_readers::<Read, _>(node, &log, Reading::read);
     serve_readers(node, &log, crate::deliveries::read);
     serve_readers(node, &log, crate::activity::read);
@@ -231,13 +228,22 @@ fn with_role(directory: &Follower, allowed: fn(&Role) -> bool) -> impl Fn(&Publi
     move |key| directory.view().roster.role(key).is_some_and(allowed)
 }
 
-/// Strangers are turned away before their requests are read, and a read of the directory has the last word.
 fn serve_readers<C: Call, F: Future<Output = C::Reply> + Send + 'static>(
     node: &Node,
     log: &Arc<Reading>,
     handler: impl Fn(Arc<Reading>, PublicKey, Role, C) -> F + Clone + Send + Sync + 'static,
 ) {
-    let (gate, it) = (Gate { own: node.peer().key, directory: log.directory.clone() }, log.clone());
+    serve_through(false, node, log, handler);
+}
+
+/// Strangers are turned away before their requests are read, and a read of the directory has the last word.
+fn serve_through<C: Call, F: Future<Output = C::Reply> + Send + 'static>(
+    admits_counters: bool,
+    node: &Node,
+    log: &Arc<Reading>,
+    handler: impl Fn(Arc<Reading>, PublicKey, Role, C) -> F + Clone + Send + Sync + 'static,
+) {
+    let (gate, it) = (Gate { own: node.peer().key, directory: log.directory.clone(), admits_counters }, log.clone());
     let first = gate.clone();
     node.serve_or_refuse(
         move |key| first.has_heard_of(key),

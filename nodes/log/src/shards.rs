@@ -1,9 +1,12 @@
 //! A reader's line to every shard.
 
+mod whole;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use alibi_base::{BadInput, Identity};
+use alibi_base::{BadInput, Identity, Peer};
+use alibi_directory::Follower;
 use alibi_directory::calls::GetLogShards;
 use alibi_records::Network;
 use alibi_records::witness::{GroupName, Held, Reading, WitnessSet};
@@ -12,6 +15,7 @@ use alibi_rpc::{Call, Error, Node};
 use anyhow::{Context, bail};
 use tokio::time::{Instant, sleep};
 
+pub use self::whole::Pinned;
 use crate::calls::{GetWitnesses, Reply};
 
 /// Long enough for a page of receipts over a slow line.
@@ -94,6 +98,24 @@ impl Shards {
         }
     }
 
+    /// For a node, which follows the directory and the witnesses itself. It leaves out a shard that has yet to start.
+    pub(crate) async fn for_node(
+        node: &Node,
+        network: Network,
+        witnesses: &Witnesses,
+        follower: &Follower,
+    ) -> anyhow::Result<Self> {
+        let (reading, refreshed) = tokio::join!(witnesses.read_all(WITNESS_TIME), follower.refresh());
+        let (reading, roster) = (reading?, refreshed.map(|()| follower.view().roster.clone())?);
+        let mut registers = reading.groups();
+        registers.remove(&GroupName::Directory);
+        let has_begun = |shard: &u16| roster.has_started(*shard) || registers.contains_key(&GroupName::Shard(*shard));
+        let count = (0..roster.log_shards()).rfind(has_begun).map_or(0, |last| last + 1);
+        let shards = with_registers(node, (0..count).map(|shard| roster.log_replicas(shard)).collect(), registers)?;
+        let directory = Group::new(node, &network.directory_peers());
+        Ok(Self { shards, directory, witnesses: reading.set, node: node.clone(), network })
+    }
+
     pub fn numbers(&self) -> std::ops::Range<u16> {
         0..self.shards.len() as u16
     }
@@ -143,7 +165,7 @@ async fn newer_witnesses(
 async fn listed_shards(
     node: &Node,
     directory: &Group,
-    mut registers: BTreeMap<GroupName, Held>,
+    registers: BTreeMap<GroupName, Held>,
 ) -> anyhow::Result<Vec<(Group, Option<Held>)>> {
     let listed = directory.call_any(&GetLogShards, DIRECTORY_TIME).await;
     let listed = match listed {
@@ -154,6 +176,14 @@ async fn listed_shards(
         ) => listed.context("cannot find the log"),
         _ => listed.context(NoMajority),
     }?;
+    with_registers(node, listed, registers)
+}
+
+fn with_registers(
+    node: &Node,
+    listed: Vec<Vec<Peer>>,
+    mut registers: BTreeMap<GroupName, Held>,
+) -> anyhow::Result<Vec<(Group, Option<Held>)>> {
     let shard = |(shard, listed)| {
         let held = registers.remove(&GroupName::Shard(shard));
         (Group::new(node, &held.as_ref().map_or(listed, Held::voters)), held)

@@ -37,7 +37,7 @@ static GENUINE: LazyLock<(Network, Certificate)> = LazyLock::new(|| {
         last_day: Day(1),
         given_on: Day(1),
         policy: Policy::new("CN".parse().ok(), false),
-        content_proved: true,
+        since: Day(0),
         attempts: Attempts { sessions: 1, proved: 1, ..Attempts::default() },
         circuits: vec![Worst::of_one(way, Timings::summed(&[9_000]), 0)],
         left_out: 0,

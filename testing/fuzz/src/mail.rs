@@ -14,15 +14,8 @@ pub fn asks(input: &[u8]) -> bool {
     let folder = tempfile::tempdir().unwrap();
     let store = alibi_inbox::Store::open(folder.path()).unwrap();
     for (is_editors, ask) in asks {
-        let is_forbidden = !is_editors
-            && matches!(
-                ask,
-                Ask::Put { .. }
-                    | Ask::ReadItem { .. }
-                    | Ask::List(Search::Stories(_))
-                    | Ask::NoteAttempt(_)
-                    | Ask::Attempts(_)
-            );
+        let is_forbidden =
+            !is_editors && matches!(ask, Ask::Put { .. } | Ask::ReadItem { .. } | Ask::List(Search::Stories(_)));
         let may_be_misfiled = matches!(ask, Ask::ReadItem { .. });
         let answer = store.answer_mail(ask, is_editors);
         assert!((answer == Answer::Failed(Failure::NotYours)) == is_forbidden || is_editors && may_be_misfiled);

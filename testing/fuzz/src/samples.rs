@@ -148,12 +148,9 @@ pub fn ups() -> Vec<Vec<u8>> {
     });
     let (context, run) = (Some(RECEIPT.context.clone().into()), RECEIPT.record.run.clone());
     let claims = Up::Claims(Claims { context, run, notice_within_ms: 2_000 });
-    let attempts = Up::Attempts {
-        item: alibi_records::receipts::ItemTag([1; 16]),
-        own: RECEIPT.context.session.id(),
-        known: Vec::new(),
-    };
-    vec![[codec::encode(&feedback), plan.clone()].concat(), plan, codec::encode(&claims), codec::encode(&attempts)]
+    let item = Some((alibi_records::receipts::ItemTag([1; 16]), Default::default()));
+    let inquiry = Up::Inquiry { item, running: Some(RECEIPT.context.session.id()) };
+    vec![[codec::encode(&feedback), plan.clone()].concat(), plan, codec::encode(&claims), codec::encode(&inquiry)]
 }
 
 pub fn downs() -> Vec<Vec<u8>> {
@@ -171,7 +168,7 @@ pub fn downs() -> Vec<Vec<u8>> {
         anchors,
         unlisted: Vec::new(),
     };
-    [plan, Down::Lease(lease.into()), Down::Attempts(Default::default())].iter().map(codec::encode).collect()
+    [plan, Down::Lease(lease.into()), Down::Findings(Default::default())].iter().map(codec::encode).collect()
 }
 
 pub fn shifts() -> Vec<Vec<u8>> {

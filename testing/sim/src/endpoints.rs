@@ -180,7 +180,7 @@ impl Endpoint {
             }
             Question::Redeem { .. } => unreachable!("a world's clients are enrolled from the start"),
             Question::TryLog(_) | Question::TryInbox(_) => unreachable!("no world runs a doctor"),
-            Question::Attempts { .. } => unreachable!("no world sends a file"),
+            Question::Inquiry { .. } => unreachable!("no world sends a file"),
             Question::Lease(request) => match directory.group.call(self.id, network) {
                 Some(time) => (time, Input::Read(waiting, request, directory.read(now))),
                 None if now < asked + read_patience(&self.survey.follower, asked) => {

@@ -1,5 +1,6 @@
 //! One client on a thread of its own, for programs that await its round trips.
 
+use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,9 +11,11 @@ use alibi_base::Stamp;
 use alibi_net::clock;
 use alibi_net::udp::Socket;
 use alibi_proof::{Reason, Timings, Verdict};
+use alibi_protocol::Findings;
 use alibi_protocol::advice::Forecast;
 use alibi_protocol::service::{Reply, Request};
-use alibi_records::receipts::{Attempts, ClaimId, SessionId};
+use alibi_records::receipts::{ClaimId, Day, ItemTag};
+use alibi_records::word::KeyStart;
 use anyhow::Context;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -31,9 +34,13 @@ pub struct Client {
     orders: Arc<dyn Fn(Order) + Send + Sync>,
     status: watch::Receiver<Status>,
     flow: watch::Receiver<Flow>,
-    last_sent: watch::Receiver<Option<(String, SessionId)>>,
+    last_sent: watch::Receiver<Option<String>>,
     bells: broadcast::Sender<u64>,
+    item: Option<ItemTag>,
 }
+
+/// An endpoint's findings, and the anchors that have timed this session's item in its Proved round trips.
+pub type Found = (Box<Findings>, BTreeSet<KeyStart>);
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Status {
@@ -125,8 +132,7 @@ impl Waiters {
 enum Order {
     Offer(Request, Waiters),
     KeepTo(String),
-    Attempts(Vec<SessionId>, bool, oneshot::Sender<Attempts>),
-    WithholdCount(bool),
+    Inquire(Option<(ItemTag, Day)>, oneshot::Sender<Found>),
     Close,
     Hush,
     HushWhen(Arc<AtomicBool>),
@@ -162,7 +168,7 @@ impl Client {
         let socket = Socket::bind_everywhere(0)?;
         let mut driver = Driver::open(reporter.network.clone(), &reporter.home.data(), socket)?;
         driver.drop_contacts_if(profile.identity.public(), |list| reporter.has_replaced(list));
-        let (orders, inbox) = mpsc::channel();
+        let ((orders, inbox), item) = (mpsc::channel(), profile.item);
         let (waker, id) = (driver.waker()?, driver.add_at(&reporter.home, profile)?);
         set_up(&mut driver, id);
         let (told, bells) = (watch::Sender::new(Status::Starting), broadcast::Sender::new(BELLS_QUEUED));
@@ -176,9 +182,10 @@ impl Client {
             flow: flows.subscribe(),
             last_sent: sent_to.subscribe(),
             bells: bells.clone(),
+            item,
         };
-        let (town_due, waiters, attempts) = Default::default();
-        let worker = Worker { flows, town, town_due, sent_to, driver, id, waiters, attempts, bells };
+        let (town_due, waiters, inquirer) = Default::default();
+        let worker = Worker { flows, town, town_due, sent_to, driver, id, waiters, inquirer, bells };
         std::thread::Builder::new().name("client".into()).spawn(move || {
             let outcome = worker.run(&inbox, &told).unwrap_or_else(|error| Err(Unfinished::Failed(error.to_string())));
             told.send_replace(Status::Stopped(outcome));
@@ -195,7 +202,14 @@ impl Client {
             }
         });
         let (flow, last_sent) = (watch::channel(Flow::default()).1, watch::channel(None).1);
-        Self { orders, status: watch::channel(Status::Starting).1, flow, last_sent, bells: broadcast::Sender::new(1) }
+        Self {
+            orders,
+            status: watch::channel(Status::Starting).1,
+            flow,
+            last_sent,
+            bells: broadcast::Sender::new(1),
+            item: None,
+        }
     }
 
     /// Starts a round trip. Any number may be in flight; they leave in order, and may end in any.
@@ -230,12 +244,12 @@ impl Client {
 
     /// The bureau that the latest round trip left for.
     pub fn last_bureau(&self) -> Option<String> {
-        self.last_sent().map(|(bureau, _)| bureau)
+        self.last_sent.borrow().clone()
     }
 
-    /// The same, with its session.
-    pub fn last_sent(&self) -> Option<(String, SessionId)> {
-        self.last_sent.borrow().clone()
+    /// The one that its session names.
+    pub fn item(&self) -> Option<ItemTag> {
+        self.item
     }
 
     /// From now on, nothing goes to any bureau but this.
@@ -243,16 +257,12 @@ impl Client {
         self.order(Order::KeepTo(bureau));
     }
 
-    /// What the log has of her other sessions for this one's item. `known` are those that her home remembers.
-    pub async fn attempts(&self, known: Vec<SessionId>, needs_notes: bool) -> Option<Attempts> {
+    /// Asks for the disowned anchors, and what the log has of her other sessions for an item with this first day. It waits
+    /// for as long as a node is silent. `None` once the client has stopped, or has been given another inquiry.
+    pub async fn inquire(&self, item: Option<(ItemTag, Day)>) -> Option<Found> {
         let (answer, answered) = oneshot::channel();
-        self.order(Order::Attempts(known, needs_notes, answer));
+        self.order(Order::Inquire(item, answer));
         answered.await.ok()
-    }
-
-    /// Whether the session is to end with no count.
-    pub fn withhold_count(&self, is_withheld: bool) {
-        self.order(Order::WithholdCount(is_withheld));
     }
 
     /// Changes with each new circuit, and each new reason for having none.
@@ -328,9 +338,9 @@ struct Worker {
     town: Follower,
     town_due: Stamp,
     waiters: HashMap<u64, Waiters>,
-    attempts: Option<oneshot::Sender<Attempts>>,
+    inquirer: Option<oneshot::Sender<Found>>,
     flows: watch::Sender<Flow>,
-    sent_to: watch::Sender<Option<(String, SessionId)>>,
+    sent_to: watch::Sender<Option<String>>,
     bells: broadcast::Sender<u64>,
 }
 
@@ -355,11 +365,10 @@ impl Worker {
                         self.driver.offer(self.id, Offer { tag, request });
                     }
                     Ok(Order::KeepTo(bureau)) => self.driver.keep_to(self.id, &bureau),
-                    Ok(Order::Attempts(known, needs_notes, answer)) => {
-                        self.attempts = Some(answer);
-                        self.driver.seek_attempts(self.id, known, needs_notes);
+                    Ok(Order::Inquire(item, answer)) => {
+                        self.inquirer = Some(answer);
+                        self.driver.inquire(self.id, item);
                     }
-                    Ok(Order::WithholdCount(is_withheld)) => self.driver.withhold_count(self.id, is_withheld),
                     Ok(Order::Close) => self.driver.close(self.id),
                     Ok(Order::Hush) => self.driver.hush(self.id),
                     Ok(Order::HushWhen(flag)) => stop = Some(flag),
@@ -376,14 +385,14 @@ impl Worker {
             self.look_at_town();
             let wait = if abandoned { Duration::ZERO } else { TOWN_POLL };
             self.driver.poll(wait, |_, _, event| {
-                if let (Event::Sent { id, .. }, Status::Ready(outlook)) = (&event, &*told.borrow()) {
-                    self.sent_to.send_replace(Some((outlook.bureau.clone(), id.session)));
+                if let (Event::Sent { .. }, Status::Ready(outlook)) = (&event, &*told.borrow()) {
+                    self.sent_to.send_replace(Some(outlook.bureau.clone()));
                 }
                 if let Event::Flow(flow) = event {
                     self.flows.send_replace(flow);
                 }
-                if let Event::Attempts(attempts) = event {
-                    self.attempts.take().map(|waiter| waiter.send(attempts));
+                if let Event::Findings(findings, anchors) = event {
+                    return drop(self.inquirer.take().map(|waiter| waiter.send((findings, anchors))));
                 }
                 pass_on(event, &mut self.waiters, told, &self.bells);
             })?;

@@ -263,7 +263,7 @@ impl Reporter {
             stop_after,
             story,
             item: None,
-            last_attempt: None,
+            first_day: Default::default(),
             purpose: Default::default(),
             local_ip: None,
         })

@@ -18,7 +18,7 @@ use alibi_net::{clock, tcp};
 use alibi_onion::LinkId;
 use alibi_proof::{Point, Policy};
 use alibi_records::Network;
-use alibi_records::receipts::SessionId;
+use alibi_records::receipts::{Day, ItemTag};
 use foldhash::HashMap;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -266,14 +266,9 @@ impl Driver {
         self.order(client, |core, now, shared| core.confirm(hint, now, shared));
     }
 
-    /// See [`Core::seek_attempts`].
-    pub(crate) fn seek_attempts(&mut self, client: ClientId, known: Vec<SessionId>, needs_notes: bool) {
-        self.order(client, |core, _, _| core.seek_attempts(known, needs_notes));
-    }
-
-    /// See [`Core::withhold_count`].
-    pub(crate) fn withhold_count(&mut self, client: ClientId, is_withheld: bool) {
-        self.order(client, |core, _, _| core.withhold_count(is_withheld));
+    /// See [`Core::inquire`].
+    pub(crate) fn inquire(&mut self, client: ClientId, item: Option<(ItemTag, Day)>) {
+        self.order(client, |core, _, _| core.inquire(item));
     }
 
     /// Takes no more offers, finishes those in hand, has the session's count saved, and tells [`Event::Closed`].

@@ -214,10 +214,11 @@ impl Core {
         let session = self.session.get_or_insert_with(|| {
             let (key, nonce) = (profile.identity.public(), turn.shared.random.random());
             let record = alibi_records::receipts::Session::start(key, nonce, open_shards, profile.story.clone());
-            Session::new(
-                alibi_records::receipts::Session { item: profile.item, ..record }
-                    .following(profile.item.and(profile.last_attempt)),
-            )
+            Session::new(alibi_records::receipts::Session {
+                item: profile.item,
+                first_day: profile.item.map(|_| profile.first_day),
+                ..record
+            })
         });
         if profile.policy.never_twice {
             self.counts.ask_never_twice();

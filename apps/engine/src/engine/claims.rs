@@ -14,7 +14,12 @@ impl Core {
     /// Signs and sends the claims that are due. Returns whether any was sent.
     pub(super) fn settle_claims(&mut self, riding: bool, turn: &mut Turn) -> bool {
         let (control, idle, closing) = (self.control(), !self.has_round_trips(), self.phase == Phase::Closing);
-        let chance = Chance { idle, closing: closing || self.offers.are_awaited, riding };
+        let chance = Chance {
+            idle,
+            closing: closing || self.offers.are_awaited,
+            riding,
+            keys_wait: self.profile.item.is_some(),
+        };
         self.outbox.sign(&self.profile.identity, chance, turn);
         if closing && idle {
             self.close_session(turn);
@@ -44,11 +49,6 @@ impl Core {
         if let Some(word) = self.session.as_ref().and_then(|session| session.delivery(&self.profile.identity)) {
             self.outbox.close_session(word, &mut Turn::new(now, shared));
         }
-    }
-
-    /// See [`alibi_prover::Session::withhold_count`].
-    pub fn withhold_count(&mut self, is_withheld: bool) {
-        self.session.iter_mut().for_each(|session| session.withhold_count(is_withheld));
     }
 
     /// Whether [`Self::transmit`] could hand out payload.

@@ -196,7 +196,7 @@ impl Core {
             Down::NoSuchService { listed } => {
                 self.service_tried(id, Some(crate::Refusal::NoSuchService { listed }), turn)
             }
-            Down::Attempts(attempts) => self.questions.attempts_found(attempts, turn),
+            Down::Findings(findings) => self.questions.found(findings, turn),
             Down::Bell { stream } => turn.tell(Event::Bell { stream }),
             Down::Contacts(contacts) if let Some(operators) = self.dialer.operators_of(&contacts) => {
                 self.take_contacts(Contacts { operators, ..contacts }, turn)

@@ -28,6 +28,8 @@ const BEHIND: Duration = Duration::from_secs(5);
 /// How long claims gather when nobody waits for their receipts. A run and its answer take as many packets as a round trip,
 /// so a shorter time costs proofs wherever relays or processors are nearly full. See `journal/claims.md`.
 const GATHER: Duration = Duration::from_millis(1_600);
+/// The same while keys wait for them, and no run is on its way. So an upload has about one run in flight, however fast it goes.
+const PROMPT: Duration = Duration::from_millis(50);
 /// From this age they leave with any request.
 const RIDE_FROM: Duration = Duration::from_millis(1_200);
 /// How much longer the endpoint may keep them, to share a call to the log and to find a reply for the notice.
@@ -119,6 +121,8 @@ pub struct Outbox {
     /// The time from a run's leaving to its notice. It rises faster than it falls.
     saving: Option<Duration>,
     rhythm: Rhythm,
+    /// Whether the log has refused her opening for its item's first day. It then never opens this session.
+    pub is_before_first_day: bool,
 }
 
 /// What lets claims go early.
@@ -129,6 +133,8 @@ pub struct Chance {
     pub closing: bool,
     /// A data cell is about to leave.
     pub riding: bool,
+    /// The keys of an upload's pieces wait for their receipts.
+    pub keys_wait: bool,
 }
 
 impl Outbox {
@@ -147,6 +153,7 @@ impl Outbox {
             flying: Vec::new(),
             saving: None,
             rhythm: Rhythm::default(),
+            is_before_first_day: false,
             trouble: NotSaved::Unreachable,
         }
     }
@@ -200,7 +207,10 @@ impl Outbox {
     /// Signs the drafts that are due.
     pub fn sign(&mut self, identity: &Identity, chance: Chance, turn: &mut Turn) {
         let gather = match chance {
-            Chance { idle: true, closing, .. } if closing || self.rhythm.awaits_receipts() => Duration::ZERO,
+            Chance { idle: true, closing, keys_wait, .. } if closing || keys_wait || self.rhythm.awaits_receipts() => {
+                Duration::ZERO
+            }
+            Chance { keys_wait: true, .. } if self.queued.is_empty() && self.flying.is_empty() => PROMPT,
             Chance { riding: true, .. } => RIDE_FROM,
             _ => GATHER,
         };
@@ -362,6 +372,8 @@ impl Outbox {
             if let Some(signed) = self.take(id) {
                 self.queued.push_front(signed);
             }
+        } else if why == NotSaved::BeforeFirstDay {
+            self.is_before_first_day |= self.forget(id, turn).is_some();
         } else if why.is_final() {
             tracing::error!("the log will never take a run of claims: {why}");
             self.forget(id, turn);

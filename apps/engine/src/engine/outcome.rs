@@ -6,6 +6,7 @@ use alibi_onion::client::{Flaw, Passage, Trip};
 use alibi_proof::Timings;
 use alibi_protocol::service::{Failure, Reply};
 use alibi_records::receipts::Link;
+use alibi_records::word::KeyStart;
 
 use super::outbox::Mark;
 use super::state::Core;
@@ -143,6 +144,9 @@ impl Core {
         self.outbox.push(timed, mark, replied.unwrap_or(turn.now), first_payload.at_least_since(attempt.offered));
         if verdict.is_proved() {
             proving.service.proved += 1;
+            if self.profile.item.is_some() {
+                self.questions.anchors.extend(proving.course.anchors().iter().flat_map(KeyStart::behind));
+            }
             proving.lookout.proved(claim.seq);
             self.pause.proved();
             self.traffic.lateness.in_time();

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use alibi_base::PublicKey;
 use alibi_onion::LinkId;
-use alibi_protocol::Up;
 use alibi_protocol::advice::Purpose;
 use alibi_protocol::service::Request;
-use alibi_records::receipts::{Attempts, NotSaved, SessionId};
+use alibi_protocol::{Findings, Up};
+use alibi_records::receipts::{Day, ItemTag, NotSaved};
 
 use super::state::{Core, Questions};
 use crate::routing::circuit::Role;
@@ -18,7 +18,7 @@ const ASK_EVERY: Duration = Duration::from_secs(1);
 
 impl Questions {
     pub fn any(&self) -> bool {
-        self.log.is_some() || self.service.is_some() || self.seeks_attempts.is_some()
+        self.log.is_some() || self.service.is_some() || self.inquiry.is_some()
     }
 
     /// What the trials have yet to show, before she is told that she can send to this instance.
@@ -36,9 +36,10 @@ impl Questions {
         self.log = self.log.and(outcome.err());
     }
 
-    pub fn attempts_found(&mut self, attempts: Attempts, turn: &mut Turn) {
-        if self.seeks_attempts.take().is_some() {
-            turn.tell(Event::Attempts(attempts));
+    pub fn found(&mut self, findings: Box<Findings>, turn: &mut Turn) {
+        let answered = findings.item.as_ref().map(|(tag, ..)| *tag);
+        if self.inquiry.take_if(|asked| asked.map(|(tag, _)| tag) == answered).is_some() {
+            turn.tell(Event::Findings(findings, self.anchors.clone()));
         }
     }
 }
@@ -74,30 +75,27 @@ impl Core {
         true
     }
 
-    /// Has it tell [`Event::Attempts`], if its session names an item.
-    pub fn seek_attempts(&mut self, known: Vec<SessionId>, needs_notes: bool) {
-        self.questions.seeks_attempts = Some((known, needs_notes));
+    /// Has it tell [`Event::Findings`]. It replaces any inquiry that has had no answer.
+    pub fn inquire(&mut self, item: Option<(ItemTag, Day)>) {
+        (self.questions.inquiry, self.questions.due[2]) = (Some(item), Default::default());
         self.await_receipts();
     }
 
     pub(super) fn ask_questions(&mut self, turn: &mut Turn) {
-        let Questions { log, ref service, ref inbox, ref seeks_attempts, .. } = self.questions;
+        let Questions { log, ref service, ref inbox, inquiry, .. } = self.questions;
         if !self.questions.any() {
             return;
         }
         // Any bureau can speak for the log, but only the one that would get her payload for its inbox.
         let untried = |&id: &_| *inbox != Some((self.circuits[id].endpoint, None));
         // Runs that an earlier attempt left in her home must be in the log before it is asked.
-        let session = self.session.as_ref().filter(|_| !self.outbox.has_inherited()).zip(seeks_attempts.clone());
-        let attempts = session.and_then(|(it, (known, needs_notes))| {
-            let (item, own) = (it.record().item?, it.record().id());
-            Some(Up::AttemptsAfter { item, own, trips: it.next()?.seq, known, needs_notes })
-        });
+        let running = self.session.as_ref().map(|session| session.record().id());
+        let inquiry = inquiry.filter(|item| item.is_none() || !self.outbox.has_inherited());
         let control = self.control().or_else(|| self.early());
         let questions = [
             control.zip(log.map(|_| Up::TryLog)),
             self.circuits.in_role(Role::Active).filter(untried).zip(service.clone().map(Up::TryInbox)),
-            control.zip(attempts),
+            control.zip(inquiry.map(|item| Up::Inquiry { item, running })),
         ];
         for (question, due) in questions.into_iter().zip(&mut self.questions.due) {
             if let Some((id, question)) = question.filter(|_| turn.reached(*due)) {

@@ -1,5 +1,6 @@
 //! What one client holds.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -8,7 +9,8 @@ use alibi_onion::LinkId;
 use alibi_protocol::advice::Purpose;
 use alibi_prover::{Counts, Leases, Session};
 use alibi_records::credential::Credential;
-use alibi_records::receipts::{ClaimId, NotSaved, SessionId};
+use alibi_records::receipts::{ClaimId, Day, ItemTag, NotSaved};
+use alibi_records::word::KeyStart;
 use serde::de::DeserializeOwned;
 
 use super::calls::Calls;
@@ -111,9 +113,11 @@ pub struct Questions {
     pub inbox: Option<(PublicKey, Option<Refusal>)>,
     /// The service that an offer waits to hear of: who was asked, and when to ask again.
     pub doubted: Option<(String, PublicKey, Stamp)>,
-    /// The attempts that her home remembers, while she asks about them all, and whether the answer needs the inbox's notes.
-    pub seeks_attempts: Option<(Vec<SessionId>, bool)>,
-    /// When each may next be asked: of the log, of the inbox, and of the attempts.
+    /// While she waits for an answer to one: its item, if it has any.
+    pub inquiry: Option<Option<(ItemTag, Day)>>,
+    /// Those that have timed this session's item, for [`Event::Findings`](crate::Event::Findings).
+    pub anchors: BTreeSet<KeyStart>,
+    /// When each may next be asked: of the log, of the inbox, and the inquiry.
     pub due: [Stamp; 3],
 }
 
@@ -233,7 +237,8 @@ impl Core {
     pub(super) fn session_bar(&self, turn: &mut Turn) -> Option<Refusal> {
         let last = self.counts.last_reason();
         let stopped = self.counts.spent().map(|unproved| Refusal::Stopped { unproved, last });
-        stopped.or_else(|| self.pause.is_on(turn).then_some(Refusal::Paused(last)))
+        let early = self.outbox.is_before_first_day.then_some(Refusal::NotOpened(NotSaved::BeforeFirstDay));
+        stopped.or(early).or_else(|| self.pause.is_on(turn).then_some(Refusal::Paused(last)))
     }
 
     /// Whether relays have just died in a network that is quick, so that a silent route is more likely dead than slow.

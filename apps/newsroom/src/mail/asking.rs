@@ -8,7 +8,8 @@ use alibi_protocol::mail::{self, Answer, Ask, Held, MAX_ANSWER_BYTES, Search};
 use alibi_protocol::service::{Failure, Reply, Request, UPLOAD_PORT};
 use alibi_protocol::upload::frame;
 use alibi_records::masthead::{Masthead, SignedMasthead};
-use alibi_records::receipts::{Attempts, ItemTag};
+use alibi_records::receipts::{Attempts, Day, ItemTag};
+use alibi_records::word::Grounds;
 use alibi_stream::{Carrier, PIECE_BYTES, Stream, StreamError};
 use anyhow::Context;
 use tokio::io::{AsyncWriteExt, DuplexStream};
@@ -25,6 +26,8 @@ pub const CLOSE_PATIENCE: Duration = Duration::from_secs(15);
 const LIST_PATIENCE: Duration = Duration::from_secs(45);
 /// For a span over the slowest link, or for the inbox to read a parcel through.
 pub const READ_PATIENCE: Duration = Duration::from_secs(600);
+/// A replica that has just started, or a bureau that is down, holds up the log's answer for 5 s.
+const LOG_PATIENCE: Duration = Duration::from_secs(15);
 const HANG_UP_PATIENCE: Duration = Duration::from_secs(1);
 
 /// No other session may follow by itself.
@@ -77,17 +80,10 @@ pub async fn masthead(line: &Line, reporter: &Reporter, story: &str) -> anyhow::
 #[error("the operator has disowned a machine, and the log has not said whether it timed your items")]
 pub struct Unjudged;
 
-/// An item's attempts, if its bureau finds that the operator has disowned an anchor that timed them.
-pub async fn disowned(line: &Line, item: ItemTag) -> anyhow::Result<Result<Option<Attempts>, Unjudged>> {
-    Ok(codec::decode(line.call(Request::Disowned { item }).await?.cargo()).or(Err(Unjudged)))
-}
-
-/// Whether the log shows all of an item's attempts, and that none exposed content.
-pub async fn is_cleared(line: &Line, item: ItemTag) -> anyhow::Result<Result<bool, Unjudged>> {
-    Ok(match codec::decode(line.call(Request::Attempts { item, known: Vec::new() }).await?.cargo()) {
-        Err(_) | Ok(Attempts { is_unanswered: true, .. }) => Err(Unjudged),
-        Ok(told) => Ok(matches!(told, Attempts { sessions: 1.., lost: 0, is_exposed: false, is_partial: false, .. })),
-    })
+/// What the log has of an item that has no attempt under way. `None` if it does not say soon.
+pub async fn attempts(line: &Line, item: ItemTag, first_day: Day) -> Option<(Attempts, Grounds)> {
+    let (findings, _) = timeout(LOG_PATIENCE, line.client().inquire(Some((item, first_day)))).await.ok()??;
+    findings.item.map(|(_, attempts, grounds)| (attempts, grounds))
 }
 
 /// Whether a visit has failed because no instance of the bureau lists an inbox. It then has nothing, as if it had left.

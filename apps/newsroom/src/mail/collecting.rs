@@ -185,10 +185,10 @@ impl Mailbox<'_> {
             let why = anyhow!("no bureau has given it again; to give it up, remove {}", mark.display());
             collected.troubles.insert(0, why.context(format!("the reply {id} is damaged in your home")));
         }
-        if let Some(disownings) = collected.roster.as_ref().and_then(|roster| roster.disownings)
+        if let Some(list) = collected.roster.as_ref().and_then(|roster| roster.disowned.clone())
             && !collected.has_stopped
         {
-            collected.unjudged = Fetched::of(self.reporter).heed(disownings, profile, host).await.err();
+            collected.unjudged = Fetched::of(self.reporter).heed(list, profile, host).await.err();
             collected.has_stopped = collected.unjudged.as_ref().is_some_and(|why| why.is::<Spent>());
         }
         if collected.has_stopped {

@@ -2,6 +2,8 @@
 //!
 //! It appears whole, and leaves whole. Between those only two things change. `entry.toml` is replaced whole. The parcel's
 //! cover is replaced only while the entry says that it has none. So after a crash at any step, the entry is true.
+//!
+//! An item that is given a new tag gets a new id too, by one renaming of its folder.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
@@ -17,8 +19,11 @@ use alibi_parcel::{
 use alibi_proof::Policy;
 use alibi_protocol::mail::{ItemId, Kind, Label, Shelf, ShelfKey};
 use alibi_protocol::upload::{Manifest, UploadId, measure};
+use alibi_records::Disowned;
+use alibi_records::item::Origin;
 use alibi_records::masthead::SignedMasthead;
-use alibi_records::receipts::{Attempts, Content, ItemTag};
+use alibi_records::receipts::{Attempts, Content, Day, ItemTag};
+use alibi_records::word::{Fall, Grounds};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
@@ -35,12 +40,12 @@ const OWN_COVER: &str = "own.sealed";
 const CHECKED: &str = "checked";
 /// The policy that she had saved when she posted it.
 const SAVED_THEN: &str = "saved-policy.toml";
-/// It has a byte for each attempt.
-const ATTEMPTS: &str = "attempts";
+/// It is there from before the first attempt.
+const TRIED: &str = "attempts";
+/// The entry that holds once the folder has its id for a name.
+const RENAMED: &str = "renamed.toml";
 /// The mark of [`Item::is_unasked`].
 pub const UNASKED: &str = "unasked";
-/// The mark of [`Item::is_unjudged`].
-pub const UNJUDGED: &str = "unjudged";
 /// A lock on this file asks whoever is sending the item to let go of it.
 const WANTED: &str = "wanted";
 /// How often a program looks whether another wants an item, or has let go of it.
@@ -50,7 +55,7 @@ const LET_GO_PATIENCE: Duration = Duration::from_secs(30);
 
 /// What the outbox shows of an item. The message and the files' names are only inside the seal.
 ///
-/// Release 0.7.0, to which she may go back, refuses an entry with any further field outside its `state`.
+/// Releases up to 0.8.0 refuse an entry that has an `origin`, so none can send such an item by its own rule for keys.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Item {
@@ -66,10 +71,9 @@ pub struct Item {
     /// It is stored, and asking after it has stopped at her `--stop-after`.
     #[serde(skip)]
     pub is_unasked: bool,
-    /// It is stored, an anchor has been disowned, and the log has not said whether that one timed it.
-    #[serde(skip)]
-    pub is_unjudged: bool,
     pub(super) tag: ItemTag,
+    /// `None` if one of those releases sealed it.
+    origin: Option<Origin>,
     pub(super) body_bytes: u64,
     /// Where some of it may be, so that the next attempt can resume.
     pub(super) begun_at: Option<String>,
@@ -93,10 +97,17 @@ pub enum State {
     Stored {
         bureau: String,
         facts: Facts,
-        /// Its facts from before an anchor that timed it was disowned, since the operator may correct that.
+        /// `None` until the log has said, which it has unless it was down, or an earlier release sent the item.
         #[serde(skip_serializing_if = "Option::is_none")]
-        undisowned: Option<Facts>,
+        support: Option<Support>,
     },
+}
+
+/// What she needs to hold a stored item's facts to any later disowning.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Support {
+    pub(super) proved_round_trips: u64,
+    pub(super) grounds: Grounds,
 }
 
 /// Over all attempts at an item.
@@ -124,7 +135,8 @@ impl Facts {
 
     pub(super) fn of(attempts: &Attempts) -> Self {
         let (content, is_count_whole) = (attempts.content(), attempts.is_counted());
-        let (all_proved, unproved_round_trips) = (is_count_whole && attempts.unproved == 0, attempts.unproved);
+        let (all_proved, unproved_round_trips) =
+            (is_count_whole && content.is_proved() && attempts.unproved == 0, attempts.unproved);
         Self { all_proved, content, content_proved: content.is_proved(), unproved_round_trips, is_count_whole }
     }
 }
@@ -150,28 +162,51 @@ impl From<StoredFacts> for Facts {
 
 impl Item {
     pub(super) fn read(folder: &Path) -> Result<Self, BadInput> {
-        let item: Self = read(&folder.join(ENTRY))?;
-        let has = |mark| matches!(item.state, State::Stored { .. }) && folder.join(mark).exists();
-        Ok(Self {
-            is_unasked: has(UNASKED),
-            is_unjudged: has(UNJUDGED),
-            saved_then: read(&folder.join(SAVED_THEN)).unwrap_or_default(),
-            ..item
-        })
-    }
-
-    /// Its state, with no more called Proved than is still known to be.
-    pub fn state_to_show(&self) -> State {
-        let State::Stored { bureau, mut facts, .. } = self.state.clone() else { return self.state.clone() };
-        if self.is_unjudged {
-            let content = facts.content.given(false);
-            facts = Facts { all_proved: false, content, content_proved: false, is_count_whole: false, ..facts };
+        let mut item: Self = read(&folder.join(ENTRY))?;
+        if !folder.ends_with(item.id.to_string()) && folder.join(RENAMED).exists() {
+            item = read(&folder.join(RENAMED))?;
         }
-        State::Stored { bureau, facts, undisowned: None }
+        let has = |mark| matches!(item.state, State::Stored { .. }) && folder.join(mark).exists();
+        Ok(Self { is_unasked: has(UNASKED), saved_then: read(&folder.join(SAVED_THEN)).unwrap_or_default(), ..item })
     }
 
-    pub(super) fn undisowned(&self) -> Option<Facts> {
-        if let State::Stored { undisowned, .. } = self.state { undisowned } else { None }
+    /// Its state, with no more called Proved than this list of disowned anchors allows.
+    pub fn state_to_show(&self, disowned: Option<&Disowned>) -> State {
+        let State::Stored { bureau, facts, support } = self.state.clone() else { return self.state.clone() };
+        let fallen = |content| Facts { all_proved: false, content, content_proved: false, ..facts };
+        let facts = match self.fall(disowned) {
+            None => facts,
+            Some(Fall::Possible(_)) => Facts { is_count_whole: false, ..fallen(facts.content.given(false)) },
+            Some(Fall::Certain(_)) => {
+                let unproved_round_trips = facts.unproved_round_trips + support.map_or(0, |it| it.proved_round_trips);
+                Facts { unproved_round_trips, ..fallen(Content::NotProved) }
+            }
+        };
+        State::Stored { bureau, facts, support: None }
+    }
+
+    /// It is stored, an anchor has been disowned, and the log has not said which ones timed it.
+    pub fn is_unjudged(&self, disowned: Option<&Disowned>) -> bool {
+        self.support().is_none() && self.fall(disowned).is_some()
+    }
+
+    pub(super) fn fall(&self, disowned: Option<&Disowned>) -> Option<Fall> {
+        let disowned = disowned.filter(|_| matches!(self.state, State::Stored { .. }))?;
+        self.support().map_or(&Grounds::UNKNOWN, |support| &support.grounds).fall(disowned)
+    }
+
+    pub(super) fn support(&self) -> Option<&Support> {
+        if let State::Stored { support, .. } = &self.state { support.as_ref() } else { None }
+    }
+
+    /// With no origin, it may have been sent on any day.
+    pub(super) fn first_day(&self) -> Day {
+        self.origin.map_or(Day(0), |origin| origin.first_day)
+    }
+
+    /// Whether its tag is that of this story and policy.
+    pub(super) fn is_tagged_for(&self, policy: &Policy) -> bool {
+        self.origin.is_none_or(|origin| origin.has_policy(policy) && origin.tag(Some(&self.story)) == self.tag)
     }
 
     pub fn policy(&self) -> Option<&Policy> {
@@ -238,7 +273,9 @@ impl Entry {
             profile.story.clone().ok_or_else(|| BadInput::new("an item needs a --story, whose editors get it"))?;
         let draft = Draft::begin_in(outbox)?;
         let (body, identity) = (draft.path().join("body"), &reporter.identity);
-        let contents = syncing_behind(&create(&body)?, |file| pack(sources, &story, identity, file))?;
+        let mut contents = syncing_behind(&create(&body)?, |file| pack(sources, &story, identity, file))?;
+        let origin = Origin::new(rand::random(), &profile.policy, Day::of(SystemTime::now()));
+        contents.statement = contents.statement.with_origin(identity, origin);
         let item = Item {
             id: contents.id(),
             story,
@@ -248,8 +285,8 @@ impl Entry {
             sealed_to: Vec::new(),
             state: State::Waiting { trouble: None },
             is_unasked: false,
-            is_unjudged: false,
             tag: contents.statement.item,
+            origin: Some(origin),
             body_bytes: body.metadata()?.len(),
             begun_at: None,
             stored_as: None,
@@ -328,7 +365,11 @@ impl Entry {
         {
             return Ok(());
         }
-        let contents = contents(&self.folder, reporter)?;
+        let mut contents = contents(&self.folder, reporter)?;
+        // Her own cover has the tag that it was posted with.
+        if let Some(origin) = self.item.origin {
+            contents.statement = contents.statement.with_origin(&reporter.identity, origin);
+        }
         let heading =
             Heading::Item(ItemHeading { masthead, mailbox, fetched: self.item.fetched_label(reporter).shelf });
         let cover = Cover { contents, recipients: editors.clone(), heading }.seal(&reporter.identity)?;
@@ -360,19 +401,30 @@ impl Entry {
         matches!(opened, Ok(Err(Unopened::NotYours)))
     }
 
-    /// No verdict rests on this, and it may be too low.
-    pub fn attempts(&self) -> u64 {
-        self.folder.join(ATTEMPTS).metadata().map_or(0, |about| about.len())
+    /// Call it before an attempt sends anything. It returns whether that is the first.
+    pub fn begin_attempt(&self) -> anyhow::Result<bool> {
+        let path = self.folder.join(TRIED);
+        match create(&path) {
+            Err(why) if why.kind() == io::ErrorKind::AlreadyExists => Ok(false),
+            created => created.map(|_| true).with_context(|| path.display().to_string()),
+        }
     }
 
-    /// `None` if her clock has gone back.
-    pub fn since_attempt(&self) -> Option<Duration> {
-        self.folder.join(ATTEMPTS).metadata().ok()?.modified().ok()?.elapsed().ok()
-    }
-
-    pub fn note_attempt(&self) {
-        let file = File::options().append(true).create(true).mode(0o600).open(self.folder.join(ATTEMPTS));
-        file.and_then(|mut file| file.write_all(b"\n")).ok();
+    /// Gives it a new tag with this first day. None of it may have left.
+    pub fn make_tag(&mut self, reporter: &Reporter, policy: &Policy, first_day: Day) -> anyhow::Result<()> {
+        let origin = Origin::new(rand::random(), policy, first_day);
+        let tag = origin.tag(Some(&self.item.story));
+        let id = ItemId::new(&reporter.identity.public(), tag);
+        let (item, folder) =
+            (Item { id, tag, origin: Some(origin), ..self.item.clone() }, self.folder.with_file_name(id.to_string()));
+        fs::hard_link(self.parcel(), self.folder.join(item.label().to_string()))?;
+        write(&self.folder.join(ENTRY), &self.item)?;
+        write(&self.folder.join(RENAMED), &item)?;
+        fs::rename(&self.folder, &folder)?;
+        let former = folder.join(self.item.label().to_string());
+        (self.item, self.folder) = (item, folder);
+        File::open(alibi_base::files::folder_of(&self.folder))?.sync_all()?;
+        Ok([former, self.folder.join(TRIED)].iter().try_for_each(fs::remove_file)?)
     }
 
     pub fn is_checked(&self) -> bool {
@@ -406,11 +458,6 @@ impl Entry {
     pub fn remove(self) -> io::Result<()> {
         discard(&self.folder)
     }
-}
-
-/// Lets the next attempt be made at once, however many there have been.
-pub fn end_rest(folder: &Path) {
-    File::open(folder.join(ATTEMPTS)).and_then(|file| file.set_modified(SystemTime::UNIX_EPOCH)).ok();
 }
 
 pub fn contents(folder: &Path, reporter: &Reporter) -> anyhow::Result<Contents> {

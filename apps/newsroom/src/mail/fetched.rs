@@ -1,36 +1,31 @@
-//! What her home keeps of an item that an editor has: enough to learn that its proofs have fallen.
-//!
-//! That is a file with its policy, whose name is a [`Note`]. So a change needs no lock or room.
+//! What her home keeps of an item that an editor has: its anchors, by which she learns that its proofs have fallen.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::fs;
 use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use alibi_base::Hash;
+use alibi_client::{Profile, Reporter, read_home_file as read, write_home_file as write};
 use alibi_parcel::make_folder;
 use alibi_proof::Policy;
 use alibi_protocol::mail::ItemId;
-use alibi_records::receipts::ItemTag;
-use anyhow::{Context, ensure};
-use serde::Serialize;
+use alibi_records::Disowned;
+use alibi_records::receipts::{Day, ItemTag};
+use alibi_records::word::{Fall, Grounds};
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::asking::{Spent, Unjudged, disowned, is_cleared};
-use super::released::{self, Uploaded};
-use super::{Host, Item, Mailbox, Outbox, roster, set_mark, unless_gone};
+use super::asking::{Spent, attempts};
+use super::{Host, Item, Mailbox, roster, unless_gone};
+use crate::disownings;
 use crate::transfer::Line;
-use alibi_client::{Profile, Reporter};
-use alibi_client::{read_home_file as read, write_home_file as write};
 
-/// Each item takes a round trip. Her next command goes on with the rest.
+/// Her next command goes on with the rest.
 const ASKING_TIME: Duration = Duration::from_secs(30);
 const MOST_NAMED: usize = 5;
 const UNASKED: &str = "cannot ask whether the proofs of your earlier items still hold";
-/// Marks that the items of release 0.7.0 have their notes too.
-const WHOLE: &str = "whole";
 
 pub struct Fetched<'a> {
     reporter: &'a Reporter,
@@ -42,26 +37,41 @@ pub struct Fetched<'a> {
 pub struct Fallen {
     pub id: ItemId,
     pub posted_ms: u64,
+    /// Otherwise its anchors are not all known, and the disowned one may be among them.
+    pub is_certain: bool,
 }
 
-#[derive(Clone, Copy)]
+/// A file whose name begins with the item's tag and time.
 struct Note {
+    path: PathBuf,
     tag: ItemTag,
     posted_ms: u64,
-    /// The disownings to which it was last held.
-    judged_by: Hash,
-    has_fallen: bool,
+    /// Release 0.8.0 kept only its policy in the file, and ended the name with whether it had fallen.
+    had_fallen: Option<bool>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Noted {
+    policy: Policy,
+    first_day: Day,
+    /// `None` until the log has said, which it has unless it was down, or an earlier release sent the item.
+    grounds: Option<Grounds>,
 }
 
 impl Note {
-    fn parse(name: &str) -> Option<Self> {
-        let [tag, posted_ms, judged_by, has_fallen] = Vec::from_iter(name.split('-'))[..] else { return None };
-        Some(Self {
-            tag: tag.parse().ok()?,
-            posted_ms: posted_ms.parse().ok()?,
-            judged_by: judged_by.parse().ok()?,
-            has_fallen: has_fallen.parse().ok()?,
-        })
+    fn at(path: PathBuf) -> Option<Self> {
+        let mut parts = path.file_name()?.to_str()?.split('-');
+        let (tag, posted_ms) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+        let had_fallen = parts.next_back().map(str::parse).transpose().ok()?;
+        Some(Self { path, tag, posted_ms, had_fallen })
+    }
+
+    /// `None` if it is damaged.
+    fn read(&self) -> Option<Noted> {
+        match self.had_fallen {
+            None => read(&self.path).ok(),
+            Some(_) => Some(Noted { policy: read(&self.path).ok()?, first_day: Day(0), grounds: None }),
+        }
     }
 }
 
@@ -70,15 +80,20 @@ impl<'a> Fetched<'a> {
         Self { reporter, folder: reporter.home.path().join("fetched") }
     }
 
-    /// As last judged, the newest first. It uses no network.
+    /// By the latest list that she has, the newest first. It uses no network.
     pub fn fallen(&self) -> anyhow::Result<Vec<Fallen>> {
-        let fallen = self.notes()?.into_iter().filter(|note| note.has_fallen);
-        Ok(fallen.map(|note| Fallen { id: self.id_of(&note), posted_ms: note.posted_ms }).collect())
+        let list = disownings::known(self.reporter);
+        let fallen = |note: &Note| {
+            let grounds = || note.read().and_then(|noted| noted.grounds).unwrap_or(Grounds::UNKNOWN);
+            let is_certain =
+                note.had_fallen == Some(true) || matches!(grounds().fall(list.as_ref()?)?, Fall::Certain(_));
+            Some(Fallen { id: self.id_of(note), posted_ms: note.posted_ms, is_certain })
+        };
+        Ok(self.notes()?.iter().filter_map(fallen).collect())
     }
 
-    /// Asks her usual bureau for the operator's disownings, and holds the items to them.
+    /// Asks her usual bureau for the operator's disownings. That names no item, so only her usual policy binds it.
     pub async fn judge(&self, host: &impl Host) -> anyhow::Result<()> {
-        self.note_released().context(UNASKED)?;
         let notes = self.notes()?;
         if notes.is_empty() {
             return Ok(());
@@ -86,101 +101,73 @@ impl<'a> Fetched<'a> {
         let learn = async {
             let profile = self.reporter.profile(Mailbox::of(self.reporter).settings()?, None)?;
             let roster = match roster::learn_at_her_own(self.reporter, profile.clone(), host).await {
-                // It may be the very one that was disowned, or one that her items never used.
+                // It may be the very one that was disowned.
                 Err(why) if roster::may_have_left(&why) || why.is::<roster::OwnForbidden>() => {
-                    let mut careful = profile.clone();
-                    for own in notes.iter().flat_map(|note| read(&self.path_of(note))) {
-                        super::forbid_also(&mut careful.policy, &own);
-                    }
-                    roster::learn(self.reporter, careful, host).await?
+                    roster::learn(self.reporter, profile.clone(), host).await?
                 }
                 learned => learned?,
             };
-            anyhow::Ok((roster.disownings, profile))
+            anyhow::Ok((roster.disowned, profile))
         };
         match learn.await.context(self.named(&notes)).context(UNASKED)? {
-            (Some(disownings), profile) => self.heed(disownings, profile, host).await,
+            (Some(list), profile) => self.heed(list, profile, host).await,
             (None, _) => Ok(()),
         }
     }
 
-    /// Asks about each that has yet to be held to these `disownings`. That avoids what either the profile or the item forbids.
-    pub(super) async fn heed(&self, disownings: Hash, profile: Profile, host: &impl Host) -> anyhow::Result<()> {
-        self.note_released().context(UNASKED)?;
-        let (mut groups, mut outcome) = (Vec::<(Policy, Vec<Note>)>::new(), Ok(()));
-        for note in self.notes()?.into_iter().filter(|note| note.judged_by != disownings) {
+    /// Keeps the list, and asks the log for the anchors that any note lacks. That avoids what either the profile or the
+    /// item forbids. An item for which it fails is named as one that may have fallen.
+    pub(super) async fn heed(&self, list: Disowned, profile: Profile, host: &impl Host) -> anyhow::Result<()> {
+        disownings::learn(self.reporter, Some(list)).context(UNASKED)?;
+        let mut groups = Vec::<(Policy, Vec<(Note, Noted)>)>::new();
+        for note in self.notes()? {
+            let Some(noted @ Noted { grounds: None, .. }) = note.read() else { continue };
             let mut policy = profile.policy.clone();
-            match read(&self.path_of(&note)) {
-                Ok(own) => super::forbid_also(&mut policy, &own),
-                Err(why) => {
-                    outcome = Err(why.into());
-                    continue;
-                }
-            }
+            super::forbid_also(&mut policy, &noted.policy);
             match groups.iter_mut().find(|(theirs, _)| *theirs == policy) {
-                Some((_, notes)) => notes.push(note),
-                None => groups.push((policy, vec![note])),
+                Some((_, notes)) => notes.push((note, noted)),
+                None => groups.push((policy, vec![(note, noted)])),
             }
         }
         for (policy, notes) in groups {
-            let named = self.named(&notes);
-            let (profile, ask) = (Profile { policy, ..profile.clone() }, |line| self.ask(line, notes, disownings));
-            outcome = roster::at_any_bureau(self.reporter, profile, host, ask).await.context(named).and(outcome);
-            if outcome.as_ref().is_err_and(|why| why.is::<Spent>()) {
-                break;
+            let profile = Profile { policy, ..profile.clone() };
+            match roster::at_any_bureau(self.reporter, profile, host, |line| self.complete(line, notes)).await {
+                Err(why) if why.is::<Spent>() => return Err(why),
+                _ => {}
             }
         }
-        outcome.context(UNASKED)
+        Ok(())
     }
 
-    async fn ask(&self, line: Line, notes: Vec<Note>, judged_by: Hash) -> anyhow::Result<()> {
-        let (give_up, mut outcome) = (Instant::now() + ASKING_TIME, Ok(()));
-        for note in notes {
-            ensure!(Instant::now() < give_up, Unjudged);
-            let Ok(found) = disowned(&line, note.tag).await? else {
-                outcome = Err(Unjudged.into());
-                continue;
-            };
-            // A log that has been pruned since shows no disowned anchor either.
-            let has_fallen = match found.is_some() || !note.has_fallen {
-                true => Some(found.is_some()),
-                false => is_cleared(&line, note.tag).await?.ok().map(|is_cleared| !is_cleared),
-            };
-            let Some(has_fallen) = has_fallen else { continue };
-            unless_gone(fs::rename(self.path_of(&note), self.path_of(&Note { judged_by, has_fallen, ..note })))?;
+    async fn complete(&self, line: Line, notes: Vec<(Note, Noted)>) -> anyhow::Result<()> {
+        let give_up = Instant::now() + ASKING_TIME;
+        for (note, noted) in notes.into_iter().take_while(|_| Instant::now() < give_up) {
+            let Some((_, grounds)) = attempts(&line, note.tag, noted.first_day).await else { break };
+            // A log that has been pruned since knows less than her note.
+            if note.path.exists() && (grounds.anchors.is_some() || note.had_fallen != Some(true)) {
+                self.write(note.tag, note.posted_ms, &Noted { grounds: Some(grounds), ..noted })?;
+                note.had_fallen.map_or(Ok(()), |_| unless_gone(fs::remove_file(&note.path)))?;
+            }
         }
-        outcome
+        Ok(())
     }
 
     /// Call it before the item leaves the outbox, with its lock.
-    pub(super) fn note(&self, item: &Item, has_fallen: bool) -> anyhow::Result<()> {
+    pub(super) fn note(&self, item: &Item) -> anyhow::Result<()> {
         self.forget(item.id)?;
-        let note = Note { tag: item.tag, posted_ms: item.posted_ms, judged_by: Hash::ZERO, has_fallen };
-        make_folder(&self.folder)?;
-        write(&self.path_of(&note), &item.policy().cloned().unwrap_or_default())
+        let (policy, grounds) =
+            (item.policy().cloned().unwrap_or_default(), item.support().map(|it| it.grounds.clone()));
+        self.write(item.tag, item.posted_ms, &Noted { policy, first_day: item.first_day(), grounds })
     }
 
-    /// Makes up, once, for the notes that release 0.7.0 did not keep.
-    pub(super) fn note_released(&self) -> anyhow::Result<()> {
-        if self.folder.join(WHOLE).exists() {
-            return Ok(());
-        }
-        // An item gets its note before it leaves the outbox, so in this order none is missed.
-        let uploads = released::uploads(self.reporter)?;
-        let known = BTreeSet::from_iter([Outbox::of(self.reporter).ids()?, self.ids()?].concat());
+    fn write(&self, tag: ItemTag, posted_ms: u64, noted: &Noted) -> anyhow::Result<()> {
         make_folder(&self.folder)?;
-        for Uploaded { tag, sent_ms, policy } in uploads {
-            let note = Note { tag, posted_ms: sent_ms, judged_by: Hash::ZERO, has_fallen: false };
-            if !known.contains(&self.id_of(&note)) {
-                write(&self.path_of(&note), &policy)?;
-            }
-        }
-        set_mark(&self.folder.join(WHOLE), true)
+        write(&self.folder.join(format!("{tag}-{posted_ms}")), noted)
     }
 
     pub(super) fn forget(&self, id: ItemId) -> anyhow::Result<()> {
         let mut notes = self.notes()?.into_iter().filter(|note| self.id_of(note) == id);
-        Ok(notes.try_for_each(|note| unless_gone(fs::remove_file(self.path_of(&note))))?)
+        Ok(notes.try_for_each(|note| unless_gone(fs::remove_file(note.path)))?)
     }
 
     pub(super) fn ids(&self) -> anyhow::Result<Vec<ItemId>> {
@@ -190,7 +177,7 @@ impl<'a> Fetched<'a> {
     fn notes(&self) -> anyhow::Result<Vec<Note>> {
         let read = || self.folder.read_dir()?.collect::<io::Result<Vec<_>>>();
         let entries = unless_gone(read()).with_context(|| self.folder.display().to_string())?;
-        let mut notes = Vec::from_iter(entries.iter().filter_map(|it| Note::parse(it.file_name().to_str()?)));
+        let mut notes = Vec::from_iter(entries.iter().filter_map(|it| Note::at(it.path())));
         notes.sort_by_key(|note| Reverse(note.posted_ms));
         Ok(notes)
     }
@@ -201,9 +188,5 @@ impl<'a> Fetched<'a> {
 
     fn id_of(&self, note: &Note) -> ItemId {
         ItemId::new(&self.reporter.identity.public(), note.tag)
-    }
-
-    fn path_of(&self, Note { tag, posted_ms, judged_by, has_fallen }: &Note) -> PathBuf {
-        self.folder.join(format!("{tag}-{posted_ms}-{judged_by}-{has_fallen}"))
     }
 }

@@ -8,7 +8,6 @@ mod joining;
 mod mailbox;
 mod outbox;
 mod proved;
-mod released;
 mod roster;
 mod sending;
 
@@ -16,12 +15,14 @@ use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
 
+use alibi_protocol::mail::ItemId;
 use alibi_records::masthead::Masthead;
+use alibi_records::word::Fall;
 use anyhow::Context;
 
 pub use asking::Unjudged;
 pub use collecting::Collected;
-pub use entry::{Facts, Item, State};
+pub use entry::{Facts, Item, State, Support};
 pub use fetched::{Fallen, Fetched};
 pub(crate) use joining::forbid_also;
 pub use mailbox::{Mailbox, Reply};
@@ -62,8 +63,10 @@ pub enum News<'a> {
     Lost,
     /// Nobody to whom it was sealed still edits its story, so it goes again.
     Orphaned,
-    /// The operator has disowned an anchor that timed it.
-    Disowned,
+    /// The operator has disowned an anchor that timed it, or may have.
+    Disowned(Fall),
+    /// Her date was ahead of the log's when she sealed it. So it has a new tag, and no longer this id.
+    Renamed(ItemId),
     /// An editor has it, and it has left the outbox.
     Fetched,
 }

@@ -8,17 +8,21 @@ use alibi_base::BadInput;
 use alibi_parcel::{Packable, discard, ids_in};
 use alibi_protocol::mail::{ItemId, Label, MOST_SOUGHT, Search};
 use alibi_protocol::upload::UploadId;
-use alibi_records::receipts::Attempts;
+use alibi_records::Disowned;
+use alibi_records::receipts::{Attempts, Content};
+use alibi_records::word::Grounds;
 use anyhow::Context;
 use foldhash::HashMap;
 use tokio::task::spawn_blocking;
 
-use super::asking::{Counter, Spent, Unjudged, disowned, has_no_inbox, in_session, is_cleared, is_spent, masthead};
-use super::entry::{self, Entry, TURN_POLL, UNASKED, UNJUDGED};
+use super::asking::{Counter, Spent, Unjudged, attempts, has_no_inbox, in_session, is_spent, masthead};
+use super::entry::{self, Entry, TURN_POLL, UNASKED};
 use super::sending::{Attempt, Wanted};
 use super::{
-    Facts, Fetched, Host, Interrupted, Item, Mailbox, News, State, Stuck, pause, roster, set_mark, unless_stopped,
+    Facts, Fetched, Host, Interrupted, Item, Mailbox, News, State, Stuck, Support, pause, roster, set_mark,
+    unless_stopped,
 };
+use crate::disownings;
 use crate::transfer::Line;
 use alibi_client::{Bureaus, Hiding, Profile, Refusal, Reporter, Settings};
 
@@ -31,6 +35,8 @@ pub struct Outbox<'a> {
     reporter: &'a Reporter,
     folder: PathBuf,
     takes_turns: bool,
+    /// The items that were posted through this very value.
+    posted: parking_lot::Mutex<BTreeSet<ItemId>>,
 }
 
 #[derive(Debug, Default)]
@@ -39,6 +45,8 @@ pub struct Listing {
     pub items: Vec<Item>,
     /// One holds up no other.
     pub damaged: Vec<Unreadable>,
+    /// To [show](Item::state_to_show) them by.
+    pub disowned: Option<Disowned>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -54,17 +62,14 @@ struct Standing {
     held: BTreeSet<Label>,
     parcels: BTreeSet<UploadId>,
     orphaned: BTreeSet<ItemId>,
-    disowned: HashMap<ItemId, Attempts>,
-    /// Their disowning has been corrected.
-    cleared: BTreeSet<ItemId>,
-    /// The log has not said whether a disowned anchor timed them.
-    unjudged: BTreeSet<ItemId>,
+    /// What the log has of those whose anchors she lacked.
+    counted: HashMap<ItemId, (Attempts, Grounds)>,
     has_no_inbox: bool,
 }
 
 impl<'a> Outbox<'a> {
     pub fn of(reporter: &'a Reporter) -> Self {
-        Self { reporter, folder: reporter.home.path().join("outbox"), takes_turns: false }
+        Self { reporter, folder: reporter.home.path().join("outbox"), takes_turns: false, posted: Default::default() }
     }
 
     /// Has it wait for an item that another program is sending, where it would pass that over.
@@ -75,10 +80,11 @@ impl<'a> Outbox<'a> {
     /// Seals an item for the profile's story, under its policy. It blocks until that is on disk, and uses no network.
     pub fn post(&self, sources: impl Packable, profile: &Profile) -> anyhow::Result<Item> {
         Entry::create(&self.folder, self.reporter, profile, sources)
+            .inspect(|item| _ = self.posted.lock().insert(item.id))
     }
 
     pub fn list(&self) -> anyhow::Result<Listing> {
-        let mut listing = Listing::default();
+        let mut listing = Listing { disowned: disownings::known(self.reporter), ..Listing::default() };
         for id in self.ids()? {
             let folder = self.folder.join(id.to_string());
             match Item::read(&folder) {
@@ -110,8 +116,6 @@ impl<'a> Outbox<'a> {
     /// This and the next two block until any program that is sending the item has let go of it.
     pub fn remove(&self, typed: &str) -> anyhow::Result<ItemId> {
         let fetched = Fetched::of(self.reporter);
-        // Otherwise that would bring it back. She may be removing it because her disk is full.
-        fetched.note_released().ok();
         let id = ItemId::pick(typed, BTreeSet::from_iter([self.ids()?, fetched.ids()?].concat()), "in the outbox")?;
         let folder = self.folder.join(id.to_string());
         if let Some(_lock) = entry::seize(&folder)? {
@@ -123,17 +127,11 @@ impl<'a> Outbox<'a> {
     /// Lets the items go on that stopped at her `--stop-after`, and the asking after those that are stored.
     pub fn resume(&self) -> anyhow::Result<()> {
         self.ids()?.into_iter().try_for_each(|id| self.mark(id, UNASKED, false))?;
-        self.end_rests()?;
         self.change_all(|item| {
             if item.state == State::Stopped {
                 item.state = State::Waiting { trouble: None };
             }
         })
-    }
-
-    /// Has each item tried at its next turn, however often it has failed.
-    pub fn end_rests(&self) -> anyhow::Result<()> {
-        self.ids().map(|ids| ids.iter().for_each(|id| entry::end_rest(&self.folder.join(id.to_string()))))
     }
 
     /// Refuses a name that is no bureau's. It asks the network only about one that she has not heard of.
@@ -162,15 +160,16 @@ impl<'a> Outbox<'a> {
     }
 
     /// Keeps trying until the item is stored, or is [`Stuck`]. `None` if another command has removed it.
-    pub async fn deliver(&self, id: ItemId, host: &impl Host) -> anyhow::Result<Option<Facts>> {
+    pub async fn deliver(&self, mut id: ItemId, host: &impl Host) -> anyhow::Result<Option<Facts>> {
         let mut wait = FIRST_WAIT;
         while let Some(mut entry) = self.take(id, true, host).await? {
-            match entry.item().state_to_show() {
+            match entry.item().state_to_show(disownings::known(self.reporter).as_ref()) {
                 State::Stored { facts, .. } => return Ok(Some(facts)),
                 State::Stopped => return Err(Stuck::Stopped.into()),
                 State::Waiting { .. } => {}
             }
-            let mut attempt = Attempt { entry: &mut entry, reporter: &self.reporter_now(), host };
+            let has_made_tag = self.posted.lock().contains(&entry.item().id);
+            let mut attempt = Attempt { entry: &mut entry, reporter: &self.reporter_now(), host, has_made_tag };
             let sent = async {
                 let (line, profile) = attempt.connect().await?;
                 attempt.send(line, profile).await
@@ -181,6 +180,7 @@ impl<'a> Outbox<'a> {
                 Err(why) if matches!(why.downcast_ref(), Some(Refusal::UnknownBureau { .. })) => return Err(why),
                 Err(why) => host.tell(entry.item(), News::Delayed(&why)),
             }
+            id = entry.item().id;
             drop(entry);
             pause(host, wait).await?;
             wait = LONGEST_WAIT.min(2 * wait);
@@ -269,7 +269,8 @@ impl<'a> Outbox<'a> {
             if !is_waiting(entry.item()) {
                 continue;
             }
-            let mut attempt = Attempt { entry: &mut entry, reporter: &self.reporter_now(), host };
+            let has_made_tag = self.posted.lock().contains(&entry.item().id);
+            let mut attempt = Attempt { entry: &mut entry, reporter: &self.reporter_now(), host, has_made_tag };
             // What the network has refused one item, it would refuse each of the others after as long a wait.
             if let Some((_, why)) = refused.iter().find(|(terms, _)| *terms == item.terms) {
                 attempt.note(why);
@@ -292,7 +293,55 @@ impl<'a> Outbox<'a> {
     /// The items must have been stored before this call, and be asked after alike.
     async fn ask_after(&self, bureau: &str, items: &[Item], host: &impl Host) -> anyhow::Result<()> {
         let reporter = &self.reporter_now();
+        let why = match self.ask_its_own(reporter, bureau, items, host).await {
+            Ok(standing) => return self.heed(items, &standing, host).await,
+            Err(stop) if stop.is::<Spent>() || stop.is::<Interrupted>() => return Err(stop),
+            Err(why) => why,
+        };
+        // Editors leave their word at every bureau, so another can tell of that, if of nothing else.
+        let profile = items[0].profile(reporter, None)?;
+        let mut others = BTreeSet::from_iter(roster::Roster::known_to(reporter)?.outside(&profile.policy));
+        others.remove(bureau);
+        if others.is_empty() {
+            return Err(why);
+        }
+        let standing =
+            match self.ask(reporter, Profile { bureaus: Bureaus::Named(others), ..profile }, items, host).await {
+                Err(stop) if stop.is::<Spent>() || stop.is::<Interrupted>() => return Err(stop),
+                standing => standing.unwrap_or_default(),
+            };
+        let is_fetched = |item: &&Item| standing.held.contains(&item.fetched_label(reporter));
+        let fetched = Vec::from_iter(items.iter().filter(is_fetched).cloned());
+        self.heed(&fetched, &standing, host).await?;
+        if fetched.len() == items.len() { Ok(()) } else { Err(why) }
+    }
+
+    async fn ask_its_own(
+        &self,
+        reporter: &Reporter,
+        bureau: &str,
+        items: &[Item],
+        host: &impl Host,
+    ) -> anyhow::Result<Standing> {
         let profile = items[0].profile(reporter, Some(bureau))?;
+        match self.ask(reporter, profile.clone(), items, host).await {
+            Err(why) if has_no_inbox(&why) => Ok(Standing { has_no_inbox: true, ..Standing::default() }),
+            Err(why) if roster::may_have_left(&why) => match roster::learn(reporter, profile, host).await {
+                Ok(known) if !known.contains(bureau) => Ok(Standing::default()),
+                Err(stop) if stop.is::<Spent>() => Err(stop),
+                _ => Err(why),
+            },
+            standing => standing,
+        }
+    }
+
+    async fn ask(
+        &self,
+        reporter: &Reporter,
+        profile: Profile,
+        items: &[Item],
+        host: &impl Host,
+    ) -> anyhow::Result<Standing> {
         let stop_after = profile.stop_after;
         let ask = |line: Line| async move {
             let standing = self.standing(&line, items).await;
@@ -302,67 +351,56 @@ impl<'a> Outbox<'a> {
             }
             standing
         };
-        let standing = match in_session(reporter, profile.clone(), host, ask).await {
-            Ok(standing) => standing,
-            Err(why) if has_no_inbox(&why) => Standing { has_no_inbox: true, ..Standing::default() },
-            Err(why) if roster::may_have_left(&why) => match roster::learn(reporter, profile, host).await {
-                Ok(known) if !known.contains(bureau) => Standing::default(),
-                Err(stop) if stop.is::<Spent>() => return Err(stop),
-                _ => return Err(why),
-            },
-            Err(why) => return Err(why),
-        };
-        let mut unjudged = standing.unjudged;
+        in_session(reporter, profile, host, ask).await
+    }
+
+    async fn heed(&self, items: &[Item], standing: &Standing, host: &impl Host) -> anyhow::Result<()> {
+        let disowned = disownings::known(self.reporter);
         for item in items {
-            if unjudged.contains(&item.id) {
-                host.tell(item, News::Delayed(&Unjudged.into()));
+            let item = &self.with_count(item, standing)?;
+            match item.fall(disowned.as_ref()) {
+                Some(_) if item.support().is_none() => host.tell(item, News::Delayed(&Unjudged.into())),
+                Some(fall) => host.tell(item, News::Disowned(fall)),
+                None => {}
             }
             let news = match item.stored_as.is_some_and(|parcel| standing.parcels.contains(&parcel)) {
                 _ if standing.held.contains(&item.fetched_label(self.reporter)) => News::Fetched,
                 false => News::Lost,
                 true if standing.orphaned.contains(&item.id) => News::Orphaned,
                 true if self.went_damaged(item, host).await? => News::Lost,
-                true if standing.disowned.contains_key(&item.id) => News::Disowned,
-                true if standing.cleared.contains(&item.id) => {
-                    let entry = Entry::take(&self.folder, item.id)?.filter(|it| it.item() == item);
-                    if let Some((mut entry, facts)) = entry.zip(item.undisowned()) {
-                        let state = State::Stored { bureau: bureau.into(), facts, undisowned: None };
-                        entry.change(|item| item.state = state)?;
-                    }
-                    continue;
-                }
                 true => continue,
             };
-            let Some(mut entry) = Entry::take(&self.folder, item.id)?.filter(|it| it.item() == item) else {
-                // Its facts cannot be changed just now.
-                unjudged.extend(standing.disowned.contains_key(&item.id).then_some(item.id));
-                continue;
-            };
+            let Some(mut entry) = Entry::take(&self.folder, item.id)?.filter(|it| it.item() == item) else { continue };
             match news {
                 News::Fetched => {
-                    let had_fallen = item.undisowned().is_some() && !standing.cleared.contains(&item.id);
-                    Fetched::of(self.reporter).note(item, had_fallen || standing.disowned.contains_key(&item.id))?;
+                    Fetched::of(self.reporter).note(item)?;
                     entry.remove()?
-                }
-                News::Disowned => {
-                    let facts = Facts::of(&standing.disowned[&item.id]);
-                    entry.change(|item| {
-                        if let State::Stored { facts: shown, undisowned, .. } = &mut item.state {
-                            undisowned.get_or_insert(std::mem::replace(shown, facts));
-                        }
-                    })?
                 }
                 _ => entry.change(|item| {
                     item.state = State::Waiting { trouble: None };
                     item.begun_at.take_if(|_| standing.has_no_inbox);
                 })?,
             }
-            if standing.disowned.contains_key(&item.id) && !matches!(news, News::Disowned) {
-                host.tell(item, News::Disowned);
-            }
             host.tell(item, news);
         }
-        items.iter().try_for_each(|item| self.mark(item.id, UNJUDGED, unjudged.contains(&item.id)))
+        Ok(())
+    }
+
+    /// Keeps what the log has said of an item, if it has, and returns the item as it then is.
+    fn with_count(&self, item: &Item, standing: &Standing) -> anyhow::Result<Item> {
+        let Some((attempts, grounds)) = standing.counted.get(&item.id).cloned() else { return Ok(item.clone()) };
+        let Some(mut entry) = Entry::take(&self.folder, item.id)?.filter(|it| it.item() == item) else {
+            return Ok(item.clone());
+        };
+        entry.change(|item| {
+            if let State::Stored { facts, support, .. } = &mut item.state {
+                // The log may have lost or pruned the very receipt that she saw.
+                let is_exposed = attempts.is_exposed || attempts.is_partial && facts.content == Content::NotProved;
+                *facts = Facts::of(&Attempts { is_exposed, ..attempts });
+                *support = Some(Support { proved_round_trips: attempts.proved, grounds });
+            }
+        })?;
+        Ok(entry.item().clone())
     }
 
     /// Of every stored item that has a limit, since a session for the next would meet the same trouble.
@@ -394,16 +432,10 @@ impl<'a> Outbox<'a> {
             Ok(())
         };
         Counter::visit(line, list).await?;
-        let has_disownings = roster::ask(line).await?.disownings.is_some();
-        for item in items.iter().filter(|_| has_disownings) {
-            match disowned(line, item.tag).await? {
-                Ok(Some(attempts)) => _ = standing.disowned.insert(item.id, attempts),
-                Ok(None) if item.undisowned().is_some() => {
-                    standing.cleared.extend(is_cleared(line, item.tag).await?.unwrap_or(false).then_some(item.id))
-                }
-                Ok(None) => {}
-                Err(Unjudged) => _ = standing.unjudged.insert(item.id),
-            }
+        disownings::learn(self.reporter, roster::ask(line).await?.disowned)?;
+        for item in items.iter().filter(|item| item.support().is_none()) {
+            let Some(counted) = attempts(line, item.tag, item.first_day()).await else { break };
+            standing.counted.insert(item.id, counted);
         }
         for item in items.iter().filter(|item| !standing.held.contains(&item.fetched_label(self.reporter))) {
             if !editors.contains_key(&item.story) {

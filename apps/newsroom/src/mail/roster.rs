@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use alibi_base::{Hash, codec};
+use alibi_base::codec;
 use alibi_proof::{Borders, Disc, Policy};
 use alibi_protocol::service::{Reply, Request};
+use alibi_records::Disowned;
 use alibi_stream::Carrier;
 use anyhow::Context;
 use serde::Deserialize;
@@ -18,8 +19,8 @@ use alibi_client::{Bureaus, Profile, Refusal, Reporter};
 pub struct Roster {
     /// Each one's bureau and place.
     instances: Vec<(String, Disc)>,
-    /// It changes whenever the operator disowns an anchor, or corrects that.
-    pub(super) disownings: Option<Hash>,
+    /// `None` if the operator has never disowned an anchor.
+    pub(super) disowned: Option<Disowned>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -30,7 +31,7 @@ impl Roster {
     /// What her home remembers, which may be only a part.
     pub(super) fn known_to(reporter: &Reporter) -> std::io::Result<Self> {
         let instances = reporter.all_contacts()?.bureaus.into_iter().map(|it| (it.name, it.place)).collect();
-        Ok(Self { instances, disownings: None })
+        Ok(Self { instances, disowned: None })
     }
 
     pub(super) fn forbids(&self, bureau: &str, policy: &Policy) -> bool {

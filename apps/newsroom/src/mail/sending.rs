@@ -4,30 +4,24 @@ mod shunning;
 
 use std::time::Duration;
 
-use alibi_protocol::mail::{self, Search};
-use alibi_protocol::service::{Reply, Request};
 use alibi_records::masthead::{Masthead, SignedMasthead};
-use alibi_records::receipts::Attempts;
-use alibi_stream::Carrier;
+use alibi_records::receipts::Day;
 use anyhow::{Context, anyhow};
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use self::shunning::Shunned;
-use super::asking::{CLOSE_PATIENCE, Counter, Spent, hang_up, is_spent, masthead};
+use super::asking::{CLOSE_PATIENCE, Spent, is_spent, masthead};
 use super::entry::Entry;
-use super::{Facts, Fetched, Host, Interrupted, Mailbox, News, State, roster, unless_stopped};
-use crate::transfer::upload::{Guard, Progress, Upload};
-use crate::transfer::{Account, Line, Tally};
+use super::{Facts, Host, Interrupted, Mailbox, News, State, Support, roster, unless_stopped};
+use crate::transfer::upload::{Guard, Progress, Upload, earlier_day, is_too_early};
+use crate::transfer::{Account, Earlier, Line, Tally};
 use alibi_client::{Bureaus, Profile, Refusal, Reporter, Unfinished};
 
 /// How long a new item waits for an inbox's first word, if it may go to another bureau.
 const FIRST_WORD: Duration = Duration::from_secs(15);
 const BLAME_PATIENCE: Duration = Duration::from_secs(10);
-const UNHEEDING_ATTEMPTS: u64 = 10;
-/// After so many, each attempt waits half a minute longer than the last. Those that can be counted then last for 150 days.
-const RESTLESS_ATTEMPTS: u64 = 60;
 
 /// An attempt that ended with the item in a majority of its bureau's stores.
 pub struct Sent {
@@ -35,7 +29,6 @@ pub struct Sent {
     /// This attempt's round trips.
     pub tally: Tally,
     pub closed: Result<(), Unfinished>,
-    pub earlier: Option<Attempts>,
     pub account: Account,
 }
 
@@ -58,21 +51,19 @@ pub enum Stuck {
 #[error("you are changing or removing it")]
 pub struct Wanted;
 
-#[derive(Debug, thiserror::Error)]
-#[error("after so many attempts it is tried more rarely; `alibi outbox --resume` tries it now")]
-pub struct Resting;
-
 impl Sent {
     pub fn facts(&self) -> Facts {
-        let (account, is_saved) = (&self.account, self.closed.is_ok());
-        let content = account.content.given(is_saved);
-        Facts {
-            all_proved: is_saved && account.is_all_proved(),
-            content,
-            content_proved: content.is_proved(),
-            unproved_round_trips: account.unproved_trips,
-            is_count_whole: is_saved && account.unknown == 0,
-        }
+        facts(&self.account, self.closed.is_ok())
+    }
+}
+
+fn facts(account: &Account, is_closed: bool) -> Facts {
+    Facts {
+        all_proved: is_closed && account.is_all_proved(),
+        content: account.content,
+        content_proved: account.content.is_proved(),
+        unproved_round_trips: account.unproved_trips,
+        is_count_whole: is_closed && account.unknown == 0,
     }
 }
 
@@ -80,12 +71,14 @@ pub struct Attempt<'a, H> {
     pub entry: &'a mut Entry,
     pub reporter: &'a Reporter,
     pub host: &'a H,
+    /// Whether this process made the item's tag.
+    pub has_made_tag: bool,
 }
 
 impl<H: Host> Attempt<'_, H> {
     /// If all the bureaus that she chose for it have left the network, it goes to those that she has saved since.
     pub async fn connect(&mut self) -> anyhow::Result<(Line, Profile)> {
-        let connected = match self.connect_when_worthwhile().await {
+        let connected = match self.connect_as_chosen().await {
             Err(why) if roster::may_have_left(&why) => self.connect_elsewhere(why).await,
             connected => connected,
         };
@@ -94,34 +87,6 @@ impl<H: Host> Attempt<'_, H> {
             return Err(Stuck::Stopped.into());
         }
         connected.inspect_err(|why| self.note(why))
-    }
-
-    /// Only so many attempts at an item can be counted. So one that keeps failing makes the next only once a session that
-    /// names no item has found an editor, and an inbox that can store. If it still fails, it rests ever longer.
-    async fn connect_when_worthwhile(&self) -> anyhow::Result<(Line, Profile)> {
-        let item = self.entry.item();
-        if self.entry.attempts() < UNHEEDING_ATTEMPTS {
-            return self.connect_as_chosen(true).await;
-        }
-        if self.entry.since_attempt().is_some_and(|time| time < rest_after(self.entry.attempts())) {
-            return Err(Resting.into());
-        }
-        let look = async |line: Line| {
-            editors(&line, self.reporter, &item.story).await?;
-            // Only an inbox answers this, and only an inbox takes an empty message for a trial.
-            Counter::visit(&line, async |counter: &mut Counter| counter.list(Search::Items(Vec::new())).await).await?;
-            match line.call(Request::Message { service: mail::SERVICE.into(), body: Vec::new() }).await? {
-                Reply::Failed(why) => Err(why.into()),
-                _ => Ok(()),
-            }
-        };
-        let (line, profile) = self.connect_as_chosen(false).await?;
-        let found = unless_stopped(self.host, unless_wanted(self.entry.wanted(), look(line.clone()))).await;
-        if found.is_err() {
-            self.blame_inbox(&line).await;
-        }
-        hang_up(&line, profile.stop_after).await.and(found)?;
-        self.connect_as_chosen(true).await
     }
 
     async fn connect_elsewhere(&mut self, why: anyhow::Error) -> anyhow::Result<(Line, Profile)> {
@@ -140,22 +105,20 @@ impl<H: Host> Attempt<'_, H> {
             return Err(Stuck::NoBureau { chosen: Bureaus::Named(chosen).to_string(), known }.into());
         }
         self.entry.change(|item| (item.terms.bureau, item.begun_at) = (Some(saved.to_string()), None))?;
-        self.connect_as_chosen(true).await
+        self.connect_as_chosen().await
     }
 
     /// To the bureau at which the item began, or else to any that she chose. Those whose inboxes have failed it come last.
-    async fn connect_as_chosen(&self, is_attempt: bool) -> anyhow::Result<(Line, Profile)> {
+    async fn connect_as_chosen(&self) -> anyhow::Result<(Line, Profile)> {
         let item = self.entry.item();
         let connect = async |profile| {
-            let profile = Profile {
-                story: is_attempt.then(|| item.story.clone()),
-                item: is_attempt.then_some(item.tag),
-                ..profile
-            };
+            let (story, first_day) = (Some(item.story.clone()), item.first_day());
+            let profile = Profile { story, item: Some(item.tag), first_day, ..profile };
             let line = unless_wanted(self.entry.wanted(), self.host.connect(self.reporter, profile.clone()));
             unless_stopped(self.host, line).await.map(|line| (line, profile))
         };
         let chosen = item.profile(self.reporter, None)?;
+        anyhow::ensure!(item.is_tagged_for(&chosen.policy), Stuck::Damaged);
         let begun_at = item.begun_at.as_deref().filter(|_| !chosen.bureaus.is_one());
         let (shunned, mut first) = (Shunned::by(self.entry), Vec::new());
         first.extend(begun_at.filter(|it| !shunned.names.contains(*it)).map(Bureaus::one));
@@ -174,29 +137,45 @@ impl<H: Host> Attempt<'_, H> {
         chosen.is_ok_and(|chosen| shunned.others(self.reporter, &chosen).is_some())
     }
 
-    /// A failure is the inbox's if its bureau still answers. Her own link's must not cost her what she has uploaded.
+    /// A failure is the inbox's if its bureau still answers. Her own link's, or the log's, must not cost her what she has uploaded.
     async fn blame_inbox(&self, line: &Line) {
         let has_choice = self.entry.item().profile(self.reporter, None).is_ok_and(|it| !it.bureaus.is_one());
-        let Some(bureau) = line.client().last_bureau().filter(|_| has_choice) else { return };
+        let Some(bureau) = line.client().last_bureau().filter(|_| has_choice && !line.is_log_late()) else { return };
         let answer = unless_stopped(self.host, unless_wanted(self.entry.wanted(), roster::ask(line)));
         if let Ok(Ok(_)) = timeout(BLAME_PATIENCE, answer).await {
             Shunned::by(self.entry).and(&bureau).save();
         }
     }
 
+    /// If the log refuses the item's first day, and none of it has left, it gets a new tag and is tried again at once.
+    pub async fn send(mut self, mut line: Line, mut profile: Profile) -> anyhow::Result<Sent> {
+        loop {
+            let first_day = match self.send_once(line, profile.clone()).await? {
+                Ok(sent) => return Ok(sent),
+                Err(first_day) => first_day,
+            };
+            let former = self.entry.item().id;
+            self.entry.make_tag(self.reporter, &profile.policy, first_day)?;
+            self.has_made_tag = true;
+            self.host.tell(self.entry.item(), News::Renamed(former));
+            (line, profile) = self.connect().await?;
+        }
+    }
+
     /// The entry says "stored" last, so a crash before the log has heard of the delivery leads to another attempt.
-    ///
-    /// A certificate rests on the counts of all attempts. So this one gives none if the inbox had bytes that none explains.
-    pub async fn send(mut self, line: Line, profile: Profile) -> anyhow::Result<Sent> {
+    async fn send_once(&mut self, line: Line, profile: Profile) -> anyhow::Result<Result<Sent, Day>> {
         let (host, stop_after) = (self.host, profile.stop_after);
-        self.entry.note_attempt();
         let stored = unless_wanted(self.entry.wanted(), self.upload(&line, profile)).await;
-        let mut earlier = None;
-        if let Ok((upload, _)) = &stored {
-            line.client().withhold_count(upload.may_hide_an_attempt(None));
-            line.client().note_delivery();
-            earlier = unless_stopped(host, async { Ok(upload.other_attempts(&line).await) }).await.ok().flatten();
-            line.client().withhold_count(upload.may_hide_an_attempt(earlier));
+        let (mut earlier, mut first_day) = (None, None);
+        match &stored {
+            Ok((upload, _)) => {
+                line.client().note_delivery();
+                earlier = unless_stopped(host, async { Ok(upload.earlier(&line).await) }).await.ok().flatten();
+            }
+            Err(why) if is_too_early(why) && !self.entry.item().has_left() => {
+                first_day = unless_stopped(host, earlier_day(&line, self.entry.item().first_day())).await.ok();
+            }
+            Err(_) => {}
         }
         line.client().hush();
         let has_stopped = || stored.is_err() && is_spent(&line, stop_after);
@@ -209,28 +188,37 @@ impl<H: Host> Attempt<'_, H> {
             self.entry.change(|item| item.state = State::Stopped)?;
             return Err(Stuck::Stopped.into());
         }
+        if let Some(first_day) = first_day {
+            return Ok(Err(first_day));
+        }
         let (upload, bureau) = stored.inspect_err(|why| self.note(why))?;
         let stored_as = Some(upload.id());
         self.entry.note_checked();
-        let sent = Sent { account: upload.settle(&tally, earlier).0, bureau, tally, closed, earlier };
+        let (is_closed, earlier) = (closed.is_ok(), earlier.as_ref());
+        let facts = facts(&upload.count(&tally, is_closed, earlier), is_closed);
+        // A verdict that waits for her last receipts is asked for again.
+        let support =
+            earlier.filter(|_| is_closed || facts.content_proved).map(|Earlier { attempts, grounds, .. }| Support {
+                proved_round_trips: tally.proved.trips + attempts.proved,
+                grounds: grounds.clone(),
+            });
         self.entry.change(|item| {
-            item.state = State::Stored { bureau: sent.bureau.clone(), facts: sent.facts(), undisowned: None };
+            item.state = State::Stored { bureau: bureau.clone(), facts, support };
             item.stored_as = stored_as;
         })?;
+        let sent = Sent { account: upload.settle(&tally, is_closed, earlier), bureau, tally, closed };
         host.tell(self.entry.item(), News::Stored(&sent));
-        Ok(sent)
+        Ok(Ok(sent))
     }
 
     /// Every attempt asks who the editors are, and again just before the cover goes, so nothing leaves that a revoked one could open.
-    async fn upload(&mut self, line: &Line, mut profile: Profile) -> anyhow::Result<(Upload, String)> {
+    async fn upload(&mut self, line: &Line, profile: Profile) -> anyhow::Result<(Upload, String)> {
+        let is_first = self.entry.begin_attempt()? && self.has_made_tag;
         let (signed, masthead) =
             unless_stopped(self.host, editors(line, self.reporter, &self.entry.item().story)).await?;
         let (bureau, mailbox) =
             (line.client().last_bureau().context("no bureau has answered")?, Mailbox::of(self.reporter));
         line.client().keep_to(bureau.clone());
-        profile.bureaus = Bureaus::one(&bureau);
-        // The next step replaces the policy that those notes need.
-        Fetched::of(self.reporter).note_released().ok();
         mailbox.expect_replies_at(&bureau, &profile.policy)?;
         self.entry.address(self.reporter, signed, masthead.keys(), mailbox.key().shelf())?;
         let is_hasty = self.entry.item().begun_at.is_none() && self.may_leave(&bureau);
@@ -239,7 +227,7 @@ impl<H: Host> Attempt<'_, H> {
         let check = self.entry.checker(reporter.clone());
         // Damage from before the hashing fails the check, and any since then fails the inbox's.
         let prepare = move || {
-            let upload = Upload::prepare(&[parcel], &reporter, &mut profile, mail::SERVICE.into())?;
+            let upload = Upload::of_item(parcel, &reporter, &profile, is_first)?;
             check().map(|()| upload)
         };
         let upload = unless_stopped(self.host, async { spawn_blocking(prepare).await? }).await?;
@@ -255,9 +243,6 @@ impl<H: Host> Attempt<'_, H> {
         let tell = |progress| {
             if !matches!(progress, Progress::Waiting(_)) {
                 heard.notify_one();
-            }
-            if upload.may_hide_an_attempt(None) {
-                line.client().withhold_count(true);
             }
             self.host.tell(item, News::Progress(progress, line))
         };
@@ -280,14 +265,10 @@ impl<H: Host> Attempt<'_, H> {
 
     /// The note is only for her to read, so a home that cannot be written may lose it.
     pub fn note(&mut self, why: &anyhow::Error) {
-        if !why.is::<Interrupted>() && !why.is::<Wanted>() && !why.is::<Resting>() {
+        if !why.is::<Interrupted>() && !why.is::<Wanted>() {
             self.entry.change(|item| item.state = State::Waiting { trouble: Some(format!("{why:#}")) }).ok();
         }
     }
-}
-
-fn rest_after(attempts: u64) -> Duration {
-    Duration::from_secs(30 * attempts.saturating_sub(RESTLESS_ATTEMPTS))
 }
 
 async fn editors(line: &Line, reporter: &Reporter, story: &str) -> anyhow::Result<(SignedMasthead, Masthead)> {

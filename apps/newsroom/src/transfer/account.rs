@@ -1,19 +1,18 @@
-//! What became of one file's bytes, over every attempt to send it.
+//! What became of one upload's bytes, over every attempt at it.
 //!
-//! The witnesses name the earlier attempts and the log counts them, by the rule in its module `attempts`. It counts round
-//! trips, each of which is taken to have been full.
+//! The log counts the earlier attempts, in round trips, each of which is taken to have been full.
 
-use alibi_records::receipts::{Attempts, Content};
+use alibi_records::receipts::{Attempts, Content, Doubt};
+use alibi_records::word::{Fall, Grounds};
 use alibi_stream::{ENVELOPE_BYTES, PIECE_BYTES};
 use serde::Serialize;
 
-use crate::transfer::untagged::Counts;
 use crate::transfer::{Count, Tally};
 
 const TRIP_BYTES: u64 = (PIECE_BYTES + ENVELOPE_BYTES) as u64;
 
 /// Bytes sent, with their envelopes and repeats.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
 pub struct Account {
     /// At least this many.
     pub proved: u64,
@@ -27,75 +26,88 @@ pub struct Account {
     /// Whether every byte that anyone could read went by a Proved round trip.
     #[serde(skip)]
     pub content: Content,
-    /// Those that are known. An earlier release counted only bytes.
+    /// Why that is not known, if the log has said.
+    #[serde(skip)]
+    pub doubt: Option<Doubt>,
+    #[serde(skip)]
+    pub fall: Option<Fall>,
+    /// Those that are known.
     #[serde(skip)]
     pub unproved_trips: u64,
 }
 
-/// Why the attempts cannot all be counted.
+/// What the network has said of a stored upload.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Earlier {
+    /// All but the one in hand.
+    pub attempts: Attempts,
+    /// Those of that one too.
+    pub grounds: Grounds,
+    pub fall: Option<Fall>,
+}
+
+/// Why the round trips cannot all be counted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Gap {
-    #[error(
-        "The directory, the witnesses, a shard of the log or the inbox did not say what became of earlier attempts; the same command asks again"
-    )]
+    #[error("The directory, the witnesses or a shard of the log did not answer; the same command asks again")]
     Unanswered,
-    #[error("The log no longer has all the receipts of an earlier attempt, or they are too many to count")]
+    #[error("The log may have lost or pruned receipts of it, or they are too many to count")]
     Partial,
-    #[error("An earlier attempt was cut off before it gave its count, or the log has lost that")]
+    #[error("An earlier attempt was cut off before it gave its count")]
     Unclosed,
-    #[error("The log has lost an earlier attempt")]
-    Lost,
-    #[error("The record of an earlier attempt is lost")]
-    Unrecorded,
 }
 
 impl Account {
-    /// `tally` is this attempt's.
-    pub(super) fn new(
-        size: u64,
-        tally: &Tally,
-        earlier: Option<Attempts>,
-        untagged: &Counts,
-        never_twice: bool,
-    ) -> Self {
-        let gap = match earlier {
-            _ if untagged.record_lost => Some(Gap::Unrecorded),
+    /// `tally` is this attempt's, and `is_closed` says whether the log has its count.
+    pub(super) fn new(size: u64, tally: &Tally, is_closed: bool, earlier: Option<&Earlier>, never_twice: bool) -> Self {
+        let others = earlier.map(|it| it.attempts);
+        let gap = match others {
+            None => Some(Gap::Unanswered),
             Some(Attempts { is_partial: true, .. }) => Some(Gap::Partial),
-            None | Some(Attempts { is_unanswered: true, .. }) => Some(Gap::Unanswered),
-            Some(Attempts { lost: 1.., .. }) => Some(Gap::Lost),
             Some(Attempts { unclosed: 1.., .. }) => Some(Gap::Unclosed),
             Some(_) => None,
         };
-        let (Attempts { unproved, missing, .. }, bytes) = (earlier.unwrap_or_default(), untagged.bytes);
-        let sum = |own, untagged: u64, trips| (with_envelopes(own) + untagged).saturating_add(most_bytes(trips));
-        let mut account = Self {
-            proved: sum(tally.proved, bytes.proved, 0),
-            unproved: sum(tally.unproved, bytes.unproved, unproved),
-            unknown: sum(tally.pending, bytes.unknown + gap.map_or(0, |_| size.max(1)), missing),
+        let Attempts { unproved, missing, is_exposed, doubt, .. } = others.unwrap_or_default();
+        // Keys are no help under never-twice.
+        let is_exposed = is_exposed || tally.is_overruled || never_twice && tally.unproved.trips > 0;
+        let doubt = doubt.or((never_twice && (!is_closed || tally.pending.trips > 0)).then_some(Doubt::Uncounted));
+        Self {
+            proved: with_envelopes(tally.proved),
+            unproved: with_envelopes(tally.unproved).saturating_add(most_bytes(unproved)),
+            unknown: (with_envelopes(tally.pending) + gap.map_or(0, |_| size.max(1)))
+                .saturating_add(most_bytes(missing)),
             gap,
-            content: Content::NotKnown,
+            content: Content::of(is_exposed, others.is_some() && doubt.is_none()),
+            doubt,
+            fall: None,
             unproved_trips: tally.unproved.trips.saturating_add(unproved),
-        };
-        // So the log tells of a disowned anchor, which may have timed this attempt too.
-        if matches!(earlier, Some(Attempts { is_exposed: true, proved: 0, .. })) {
-            account.proved = 0;
         }
-        // A release up to 0.6.0 gave its pieces no keys, and keys are no help under never-twice.
-        let is_exposed = earlier.is_some_and(|it| it.is_exposed)
-            || tally.is_overruled
-            || bytes.unproved > 0
-            || never_twice && account.unproved > 0;
-        account.content = Content::of(is_exposed, account.unknown == 0);
-        account
+    }
+
+    /// Nothing says which round trips a disowned anchor timed, so all of them then count as Unproved.
+    #[must_use]
+    pub(super) fn after(self, tally: &Tally, Earlier { attempts, fall, .. }: &Earlier) -> Self {
+        match fall.clone() {
+            None => self,
+            fall @ Some(Fall::Possible(_)) => Self { content: self.content.given(false), fall, ..self },
+            fall @ Some(Fall::Certain(_)) => Self {
+                proved: 0,
+                unproved: self.unproved.saturating_add(self.proved).saturating_add(most_bytes(attempts.proved)),
+                unproved_trips: self.unproved_trips.saturating_add(tally.proved.trips + attempts.proved),
+                content: Content::NotProved,
+                fall,
+                ..self
+            },
+        }
     }
 
     /// Whether every round trip of every attempt is known to be Proved and saved.
     pub fn is_all_proved(&self) -> bool {
-        (self.unproved, self.unknown) == (0, 0)
+        (self.unproved, self.unknown) == (0, 0) && self.content.is_proved()
     }
 }
 
-pub(super) fn most_bytes(trips: u64) -> u64 {
+fn most_bytes(trips: u64) -> u64 {
     trips.saturating_mul(TRIP_BYTES)
 }
 
@@ -108,51 +120,65 @@ fn with_envelopes(count: Count) -> u64 {
 mod tests {
     use super::*;
 
-    fn is_all_proved(earlier: Option<Attempts>) -> bool {
-        Account::new(0, &Tally::default(), earlier, &Counts::default(), false).is_all_proved()
+    const CLEAN: Attempts = Attempts {
+        sessions: 1,
+        unclosed: 0,
+        proved: 5,
+        unproved: 0,
+        missing: 0,
+        is_exposed: false,
+        is_partial: false,
+        doubt: None,
+    };
+
+    fn earlier(attempts: Attempts) -> Earlier {
+        Earlier { attempts, grounds: Grounds::UNKNOWN, fall: None }
+    }
+
+    fn account(tally: Tally, others: Option<Attempts>, never_twice: bool) -> Account {
+        Account::new(0, &tally, true, others.map(earlier).as_ref(), never_twice)
     }
 
     #[test]
-    fn unproved_round_trips_leave_the_content_proved_only_if_their_keys_are_known_to_have_stayed_here() {
-        let tally = Tally { unproved: Count { trips: 2, ..Count::default() }, ..Tally::default() };
-        let (closed, none) = (Attempts { sessions: 1, unproved: 3, ..Attempts::default() }, Counts::default());
-        let account = Account::new(9, &tally, Some(closed), &none, false);
-        assert!(account.content.is_proved() && account.unproved_trips == 5 && !account.is_all_proved());
-        assert!(Account::new(9, &Tally::default(), Some(Attempts::default()), &none, true).content.is_proved());
+    fn round_trips_that_are_unproved_or_lack_receipts_leave_the_content_proved_except_under_never_twice() {
+        let two = Count { trips: 2, ..Count::default() };
+        let (unproved, pending) =
+            (Tally { unproved: two, ..Tally::default() }, Tally { pending: two, ..Tally::default() });
+        let killed = Attempts { unclosed: 1, unproved: 3, ..CLEAN };
+        let resumed = account(unproved, Some(killed), false);
+        assert!(resumed.content.is_proved() && resumed.unproved_trips == 5 && resumed.gap == Some(Gap::Unclosed));
+        let contents = |tally| [false, true].map(|never_twice| account(tally, Some(CLEAN), never_twice).content);
+        assert_eq!(contents(Tally::default()), [Content::Proved; 2]);
+        assert_eq!(contents(unproved), [Content::Proved, Content::NotProved]);
+        assert_eq!(contents(pending), [Content::Proved, Content::NotKnown]);
+        assert_eq!(contents(Tally { is_overruled: true, ..unproved }), [Content::NotProved; 2]);
+        assert_eq!(Account::new(0, &Tally::default(), false, Some(&earlier(CLEAN)), true).content, Content::NotKnown);
+    }
 
-        let (mut keyless, mut unheard) = (Counts::default(), Counts::default());
-        (keyless.bytes.unproved, unheard.bytes.unknown) = (1, 1);
-        for account in [
-            Account::new(9, &tally, Some(closed), &none, true),
-            Account::new(9, &Tally { is_overruled: true, ..tally }, Some(closed), &none, false),
-            Account::new(9, &tally, Some(Attempts { is_exposed: true, unclosed: 1, ..closed }), &none, false),
-            Account::new(9, &tally, Some(closed), &keyless, false),
-        ] {
-            assert_eq!(account.content, Content::NotProved, "{account:?}");
-        }
-        for account in [
-            Account::new(9, &tally, Some(Attempts { unclosed: 1, ..closed }), &none, false),
-            Account::new(9, &tally, Some(Attempts { missing: 1, ..closed }), &none, false),
-            Account::new(9, &tally, Some(Attempts { lost: 1, ..closed }), &none, false),
-            Account::new(9, &Tally { pending: tally.unproved, ..tally }, Some(closed), &none, false),
-            Account::new(9, &tally, None, &none, false),
-            Account::new(9, &tally, Some(closed), &unheard, false),
-        ] {
-            assert_eq!(account.content, Content::NotKnown, "{account:?}");
-        }
+    #[test]
+    fn the_logs_doubt_its_silence_and_a_disowning_each_spoil_the_verdict() {
+        let content = |others| account(Tally::default(), others, false).content;
+        assert_eq!([None, Some(CLEAN.doubting(Doubt::OtherTerms))].map(content), [Content::NotKnown; 2]);
+        assert_eq!(content(Some(Attempts { is_exposed: true, ..CLEAN.doubting(Doubt::Loss) })), Content::NotProved);
+        let after = |fall| {
+            let fallen = Earlier { fall: Some(fall), ..earlier(CLEAN) };
+            let account = account(Tally::default(), Some(CLEAN), false).after(&Tally::default(), &fallen);
+            (account.content, account.unproved_trips, account.is_all_proved())
+        };
+        assert_eq!(after(Fall::Certain(String::new())), (Content::NotProved, 5, false));
+        assert_eq!(after(Fall::Possible(String::new())), (Content::NotKnown, 0, false));
     }
 
     #[test]
     fn even_an_empty_file_is_all_proved_only_if_the_log_says_so_of_every_attempt() {
-        let clean = Attempts { sessions: 1, proved: 5, ..Attempts::default() };
-        assert!(is_all_proved(Some(Attempts::default())) && is_all_proved(Some(clean)));
+        let is_all_proved = |others| account(Tally::default(), others, false).is_all_proved();
+        assert!(is_all_proved(Some(Attempts::default())) && is_all_proved(Some(CLEAN)));
         let flawed = [
-            Attempts { unproved: 1, ..clean },
-            Attempts { missing: u64::MAX, ..clean },
-            Attempts { unclosed: 1, ..clean },
-            Attempts { lost: 1, ..clean },
-            Attempts { is_partial: true, ..clean },
-            Attempts { is_unanswered: true, ..Attempts::default() },
+            Attempts { unproved: 1, ..CLEAN },
+            Attempts { missing: u64::MAX, ..CLEAN },
+            Attempts { unclosed: 1, ..CLEAN },
+            Attempts { is_partial: true, ..CLEAN },
+            CLEAN.doubting(Doubt::OtherTerms),
         ];
         assert!(!is_all_proved(None) && !flawed.into_iter().map(Some).any(is_all_proved));
     }

@@ -6,11 +6,10 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::{Path, PathBuf};
 
-use alibi_base::{BadInput, Hash, Home, Identity, files};
+use alibi_base::{BadInput, Home, Identity, files};
 use alibi_parcel::{EMPTY_PIPE, OwnKey, Sources, name_as_text};
 use alibi_protocol::upload::{MAX_FILE_BYTES, Manifest, measure};
 use alibi_stream::keyed::Key;
-use sha2::{Digest, Sha256};
 
 /// Stands for standard input.
 const DASH: &str = "-";
@@ -35,27 +34,15 @@ enum Part {
 
 impl Contents {
     /// Reads all of it, for its hash and to see that it lacks her `key`. A pipe's bytes wait in the folder `spool`.
-    ///
-    /// It also returns the hash that ties its attempts together.
-    pub fn read(
-        paths: &[PathBuf],
-        home: &Home,
-        key: &Identity,
-        spool: &Path,
-    ) -> Result<(Self, Manifest, Hash), BadInput> {
+    pub fn read(paths: &[PathBuf], home: &Home, key: &Identity, spool: &Path) -> Result<(Self, Manifest), BadInput> {
         let paths = Vec::from_iter(paths.iter().map(|path| if path == DASH { STDIN.into() } else { path.clone() }));
-        let (mut contents, mut released) = (Self::default(), None);
+        let mut contents = Self::default();
         let name = match &paths[..] {
             [path] if !path.is_dir() => {
                 contents.add_alone(path, spool).map_err(|why| files::blame(path, why))?;
                 name_as_text(path.file_name().unwrap_or_default())
             }
-            _ => {
-                let name =
-                    contents.add_archive(&Sources::gather_for_archive(&paths, home)?, paths.len() == 1, spool)?;
-                released = Some(Sources::gather_as_released(&paths, home)?);
-                name
-            }
+            _ => contents.add_archive(&Sources::gather_for_archive(&paths, home)?, paths.len() == 1, spool)?,
         };
         if contents.size() > MAX_FILE_BYTES {
             return Err(files::blame(&paths[0], format!("one upload holds at most {MAX_FILE_BYTES} bytes; split it")));
@@ -64,34 +51,7 @@ impl Contents {
         let measured = measure(OwnKey::new(key, home).guard(&mut reader));
         let (size, sha256) =
             measured.map_err(|why| why.downcast().unwrap_or_else(|why| files::blame(reader.path, why)))?;
-        let earlier = released.map(|sources| contents.hash_as_released(&sources)).transpose();
-        let counted = earlier.map_err(|why| files::blame(&paths[0], why))?.flatten().unwrap_or(sha256);
-        Ok((contents, Manifest { name, size, sha256 }, counted))
-    }
-
-    /// The hash of this archive with the headers that release 0.7.0 wrote, if any differs. The log knows its attempts by that.
-    fn hash_as_released(&self, sources: &Sources) -> io::Result<Option<Hash>> {
-        let mut entries = Vec::new();
-        for ([(start, own), (end, _), (padded, _)], (inside, path)) in self.0.as_chunks().0.iter().zip(sources.files())
-        {
-            let released = headers(inside, end - start, false)?;
-            let is_same = matches!(own, Part::Bytes(own) if *own == released);
-            entries.push((
-                is_same,
-                io::Cursor::new(released).chain(Reader { contents: self, offset: *start, path }.take(padded - start)),
-            ));
-        }
-        if entries.iter().all(|(is_same, _)| *is_same) {
-            return Ok(None);
-        }
-        let mut digest = Sha256::new();
-        for (_, entry) in entries {
-            let mut entry = BufReader::with_capacity(1 << 18, entry);
-            while let count @ 1.. = entry.fill_buf().inspect(|bytes| digest.update(bytes))?.len() {
-                entry.consume(count);
-            }
-        }
-        Ok(Some(Hash(digest.chain_update([0; 2 * BLOCK_BYTES as usize]).finalize().into())))
+        Ok((contents, Manifest { name, size, sha256 }))
     }
 
     pub fn read_exact_at(&self, mut bytes: &mut [u8], mut offset: u64) -> io::Result<()> {
@@ -232,7 +192,7 @@ mod tests {
     /// Its name, and its bytes as they are read in pieces from the last to the first.
     fn read(folder: &Path, paths: &[&str]) -> Result<(String, Vec<u8>), BadInput> {
         let paths = Vec::from_iter(paths.iter().map(|path| folder.join(path)));
-        let (contents, manifest, _) =
+        let (contents, manifest) =
             Contents::read(&paths, &Home::new(folder.join("home")), &Identity::from_seed([1; 32]), folder)?;
         let mut bytes = vec![1; manifest.size as usize];
         for (place, piece) in bytes.chunks_mut(333).enumerate().rev() {
@@ -286,19 +246,6 @@ mod tests {
             let header = tar::Archive::new(&archive[..]).entries().unwrap().next().unwrap().unwrap().header().clone();
             assert!(header.path_bytes().ends_with(b"/") && header.as_old().linkflag == *b"0");
         }
-    }
-
-    #[test]
-    fn a_folders_attempts_are_counted_by_the_hash_that_release_0_7_gave_it() {
-        use std::os::unix::ffi::OsStrExt;
-        let folder = tempfile::tempdir().unwrap();
-        let (leak, deep) = (folder.path().join("leak"), "a".repeat(94));
-        fs::create_dir_all(leak.join(&deep)).and_then(|()| fs::write(leak.join(deep).join("note"), "one")).unwrap();
-        fs::write(leak.join(std::ffi::OsStr::from_bytes(b"caf\xe9")), "two").unwrap();
-        let (home, key) = (Home::new(folder.path().join("home")), Identity::from_seed([1; 32]));
-        let (_, manifest, counted) = Contents::read(&[leak], &home, &key, folder.path()).unwrap();
-        assert_ne!(manifest.sha256, counted);
-        assert_eq!(counted.to_string(), "9a649b63a09aae02d22ccca306891d5c51bf65b39ca4969e4f731713fd74d0ae");
     }
 
     #[test]

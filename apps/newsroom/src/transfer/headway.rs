@@ -59,6 +59,7 @@ impl Headway {
 }
 
 pub const SILENT: &str = "no answer comes from the inbox, which may hang, or your connection may be too slow";
+pub const UNSAVED: &str = "the log has yet to save the receipts of the last pieces, and their keys wait for that";
 const STUCK: &str = "the inbox has all of the file, but does not finish checking it";
 
 #[cfg(test)]

@@ -4,12 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_client::{Client, Flow, NoReply, Outlook, Refusal, Status, Trip, Unfinished};
+use alibi_proof::Verdict;
 use alibi_protocol::service::{Reply, Request};
+use alibi_records::receipts::ClaimId;
 use alibi_stream::Proof;
 use tokio::sync::{Mutex, oneshot, watch};
+use tokio::time::Instant;
 
 use crate::transfer::{Count, Tally};
 
+/// A change of the log's leader takes less.
+const LOG_IS_LATE: Duration = Duration::from_secs(5);
 const REFUSED_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Clones share one window and one tally.
@@ -24,6 +29,8 @@ struct State {
     tally: watch::Sender<Tally>,
     /// Each round trip that is still being followed holds a receiver.
     followed: watch::Sender<()>,
+    /// How many that she found Proved wait for the log, and since when it has saved none of them.
+    unsaved: parking_lot::Mutex<(u64, Instant)>,
 }
 
 /// What is taken of the client's window.
@@ -66,6 +73,7 @@ impl Line {
             window: watch::Sender::default(),
             tally: watch::Sender::default(),
             followed: watch::Sender::default(),
+            unsaved: (0, Instant::now()).into(),
         };
         Self(Arc::new(state), watch::Sender::default())
     }
@@ -160,7 +168,14 @@ impl Line {
         Flow { piece_cells: turn.spare_cells.max(1), ..flow }.piece_bytes()
     }
 
+    /// Whether receipts have long been waiting for the log, and so keys for them.
+    pub(crate) fn is_log_late(&self) -> bool {
+        matches!(*self.0.unsaved.lock(), (1.., since) if since.elapsed() > LOG_IS_LATE)
+    }
+
     /// Starts one round trip. It is counted from now on, whether or not its reply is awaited.
+    ///
+    /// In a session that names an item, its proof comes only once the log has saved it as Proved. A piece's key leaves on that.
     pub(crate) fn attempt(&self, request: Request) -> impl Future<Output = Result<(Reply, Proof), NoReply>> + use<> {
         let count = Count { trips: 1, sent_bytes: request.cargo().len() as u64, received_bytes: 0 };
         self.0.tally.send_modify(|tally| tally.pending += count);
@@ -201,9 +216,11 @@ impl Line {
         let Ok((mut verdict, _)) = trip.verdict.await else { return };
         // Only the log can say Proved, but the client's own word is enough for Unproved.
         if verdict.is_proved() {
-            prove.send(()).ok();
-            let Ok((_, saved)) = trip.saved.await else { return };
+            let mut prove = Some(prove);
+            prove.take_if(|_| self.0.client.item().is_none()).map(|prove| prove.send(()));
+            let Some(saved) = self.await_log(trip.saved).await else { return };
             verdict = saved;
+            prove.filter(|_| verdict.is_proved()).map(|prove| prove.send(()));
         }
         self.0.tally.send_modify(|tally| {
             tally.pending -= count;
@@ -211,6 +228,17 @@ impl Line {
             tally.is_overruled |= verdict.reason().is_some_and(|reason| !reason.is_seen_by_the_client());
             tally.last_reason = verdict.reason().or(tally.last_reason);
         });
+    }
+
+    async fn await_log(&self, saved: oneshot::Receiver<(ClaimId, Verdict)>) -> Option<Verdict> {
+        {
+            let (count, since) = &mut *self.0.unsaved.lock();
+            (*count, *since) = (*count + 1, if *count == 0 { Instant::now() } else { *since });
+        }
+        let saved = saved.await;
+        let (count, since) = &mut *self.0.unsaved.lock();
+        (*count, *since) = (*count - 1, Instant::now());
+        saved.ok().map(|(_, verdict)| verdict)
     }
 
     /// Whether the client has stopped, so that no wait will bring a reply.

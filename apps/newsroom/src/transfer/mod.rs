@@ -10,13 +10,12 @@ mod estimate;
 mod headway;
 mod line;
 pub mod proxy;
-pub(crate) mod record;
+mod record;
 mod released;
 mod tally;
-mod untagged;
 pub mod upload;
 
-pub use account::{Account, Gap};
+pub use account::{Account, Earlier, Gap};
 pub(crate) use carrying::News;
 pub use estimate::Estimate;
 pub use line::Line;

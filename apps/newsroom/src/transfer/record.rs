@@ -1,101 +1,59 @@
-//! What her home keeps of one item: its attempts, and the bureau at which it began.
+//! What her home keeps of one upload: its tag, and the bureau at which it began.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::fmt::Display;
-use std::fs::{DirBuilder, DirEntry, File};
-use std::io;
+use std::collections::BTreeMap;
+use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::path::PathBuf;
 
-use alibi_base::{Home, files};
-use alibi_records::receipts::{ItemTag, SessionId};
+use alibi_base::{Hash, Home};
+use alibi_client::{read_home_file, write_home_file};
+use alibi_records::receipts::{Day, ItemTag};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
-const FORMAT: u32 = 1;
+pub const FOLDER: &str = "uploads";
 
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Kept {
-    format: u32,
-    pub sessions: BTreeSet<SessionId>,
-    /// The one that was added last. Release 0.7.0 did not note it.
-    latest: Option<SessionId>,
-    /// An inbox has had bytes of the item that no known attempt explains.
-    pub lacks_an_attempt: bool,
-    /// Its tag is known to be that of every spelling of its policy.
-    #[serde(default)]
-    pub is_canonical: bool,
-    /// Those under which an inbox has had the same file from release 0.7.0.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub other_tags: BTreeSet<ItemTag>,
-    /// For each choice of bureaus and service, where the item began to go, and so must end.
+    pub tag: ItemTag,
+    pub first_day: Day,
+    /// For each choice of bureaus, where the upload began, and so must end.
     pub bureaus: BTreeMap<String, String>,
 }
 
+/// No other command has it meanwhile.
 pub struct Record {
     path: PathBuf,
-    kept: Kept,
+    kept: Option<Kept>,
     _lock: File,
 }
 
 /// Makes it if need be.
 pub fn folder(home: &Home) -> anyhow::Result<PathBuf> {
-    let folder = home.path().join("uploads");
+    let folder = home.path().join(FOLDER);
     DirBuilder::new().recursive(true).mode(0o700).create(&folder).with_context(|| folder.display().to_string())?;
     Ok(folder)
 }
 
-/// A key of [`Kept::bureaus`].
-pub fn choice(service: &str, bureaus: impl Display) -> String {
-    format!("{service} at {bureaus}")
-}
-
-/// Each that can be read, with the time of its last change.
-pub fn all(home: &Home) -> anyhow::Result<Vec<(ItemTag, Kept, SystemTime)>> {
-    let read = |entry: DirEntry| {
-        let item = entry.file_name().to_str()?.strip_prefix("item-")?.strip_suffix(".toml")?.parse().ok()?;
-        Some((item, files::read_toml(&entry.path()).ok()?, entry.metadata().ok()?.modified().ok()?))
-    };
-    Ok(folder(home)?.read_dir()?.flatten().filter_map(read).collect())
-}
-
-/// The attempt that a new one follows.
-pub fn last_attempt(home: &Home, item: ItemTag) -> anyhow::Result<Option<SessionId>> {
-    let kept = read(&path(home, item)?)?;
-    Ok(kept.latest.or(kept.sessions.first().copied()))
-}
-
-fn path(home: &Home, item: ItemTag) -> anyhow::Result<PathBuf> {
-    Ok(folder(home)?.join(format!("item-{item}.toml")))
-}
-
-fn read(path: &Path) -> anyhow::Result<Kept> {
-    match path.exists().then(|| files::read_toml(path)).transpose()? {
-        Some(kept @ Kept { format: FORMAT, .. }) => Ok(kept),
-        Some(_) => Err(files::blame(path, format!("this version reads only format {FORMAT}")).into()),
-        None => Ok(Kept { format: FORMAT, ..Kept::default() }),
-    }
-}
-
 impl Record {
-    pub fn open(home: &Home, item: ItemTag) -> anyhow::Result<Self> {
-        let path = path(home, item)?;
+    /// `name` stands for the file and its terms. A record that cannot be read is as good as lost.
+    pub fn open(home: &Home, name: Hash) -> anyhow::Result<Self> {
+        let path = folder(home)?.join(format!("upload-{name:.32}.toml"));
         let lock = path.with_extension("lock");
         let lock = File::create(&lock).with_context(|| lock.display().to_string())?;
         lock.try_lock().ok().context("another command is sending this file")?;
-        Ok(Self { kept: read(&path)?, path, _lock: lock })
+        Ok(Self { kept: read_home_file(&path).ok(), path, _lock: lock })
     }
 
-    pub fn kept(&self) -> &Kept {
-        &self.kept
+    pub fn kept(&self) -> Option<&Kept> {
+        self.kept.as_ref()
     }
 
-    /// The change holds in memory even if it cannot be written.
-    pub fn change(&mut self, change: impl FnOnce(&mut Kept)) -> io::Result<()> {
-        let before = self.kept.clone();
-        change(&mut self.kept);
-        self.kept.latest = self.kept.sessions.difference(&before.sessions).next().copied().or(before.latest);
-        if self.kept == before { Ok(()) } else { files::write_toml(&self.path, &self.kept) }
+    pub fn keep(&mut self, kept: Kept) -> anyhow::Result<()> {
+        if self.kept() != Some(&kept) {
+            write_home_file(&self.path, &kept).context("cannot record what is being sent")?;
+            self.kept = Some(kept);
+        }
+        Ok(())
     }
 }

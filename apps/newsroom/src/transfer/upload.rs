@@ -4,35 +4,35 @@
 //! The inbox alone says which pieces it
 //! lacks, so an upload outlives its stream, and a restart of the sender, the endpoint or the inbox.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use alibi_base::{Hash, codec};
-use alibi_protocol::service::{Failure, Reply, Request, UPLOAD_PORT};
-use alibi_protocol::upload::{Answer, Ask, MARK, Manifest, Recalled, UploadId, frame, read_frame};
-use alibi_records::receipts::{Attempts, ItemTag, MOST_ATTEMPTS, story_key};
-use alibi_stream::{Carrier, PIECE_BYTES, Stream, StreamError};
-use anyhow::{Context, anyhow};
+use alibi_base::Hash;
+use alibi_client::{Bureaus, NoReply, Outlook, Profile, Refusal, Reporter};
+use alibi_protocol::service::{Failure, UPLOAD_PORT};
+use alibi_protocol::upload::{Answer, Ask, MARK, Manifest, UploadId, frame, read_frame};
+use alibi_records::item::Origin;
+use alibi_records::receipts::{Attempts, Day, ItemTag, NotSaved, story_key};
+use alibi_records::word::Grounds;
+use alibi_stream::{PIECE_BYTES, Stream, StreamError};
+use anyhow::{Context, anyhow, ensure};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWriteExt, DuplexStream};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, interval, sleep, sleep_until, timeout};
 
-use crate::transfer::account::most_bytes;
+use crate::disownings;
 use crate::transfer::carrying::{News, PATIENCE};
 use crate::transfer::contents::Contents;
 pub use crate::transfer::headway::Progress;
-use crate::transfer::headway::{Headway, SILENT};
+use crate::transfer::headway::{Headway, SILENT, UNSAVED};
 use crate::transfer::record::{self, Kept, Record};
-use crate::transfer::released::Spellings;
-use crate::transfer::untagged::Untagged;
-use crate::transfer::{Account, Line, Tally};
+use crate::transfer::{Account, Earlier, Line, Tally, released};
 use alibi_client::retrying::FIRST_WAIT;
-use alibi_client::{Bureaus, NoReply, Outlook, Profile, Refusal, Reporter};
 
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 /// After this long with no answer, the inbox is asked on a new connection, since this one may have died unseen.
@@ -41,30 +41,32 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(45);
 const CLOSE_PATIENCE: Duration = Duration::from_secs(1);
 /// How long the log may take to count the earlier attempts.
 const LOG_PATIENCE: Duration = Duration::from_secs(30);
-/// So many of an earlier release's uploads fit one ask.
-const RECALLED_AT_ONCE: usize = 64;
+const TOO_EARLY: Refusal = Refusal::NotOpened(NotSaved::BeforeFirstDay);
 
 pub struct Upload {
     contents: Contents,
     manifest: Manifest,
-    /// Makes the upload this reporter's own, so that nobody else can add to it or learn of it.
-    secret: Hash,
+    reporter: Reporter,
     service: String,
-    /// Her choice of bureaus and service, as her record names it.
-    choice: String,
     never_twice: bool,
-    record: Mutex<Record>,
-    /// Whether its tag follows from the file and its terms.
-    is_canonical: bool,
-    /// Whether her home names an attempt before this one.
-    follows_an_attempt: bool,
-    spellings: Mutex<Spellings>,
-    untagged: Mutex<Untagged>,
-    /// What the inbox had of the file before this attempt.
-    held_bytes: OnceLock<u64>,
+    tag: ItemTag,
+    first_day: Day,
+    /// This process made the tag, and this is the first attempt under it. So the log has no other to tell of.
+    is_first: bool,
+    /// With her choice of bureaus. An item of the outbox has its entry instead.
+    record: Option<(Mutex<Record>, String)>,
+    /// An earlier release has begun the same file, and this upload does not go on from there.
+    pub starts_again: bool,
+    /// Whether the inbox has yet to say what it has.
+    is_unanswered: AtomicBool,
     /// Whether all that the inbox lacked has been handed to a stream.
     is_handed_over: AtomicBool,
 }
+
+/// The log refuses the item's first day, since her date was ahead of its own.
+#[derive(Debug, thiserror::Error)]
+#[error("{TOO_EARLY}")]
+pub struct TooEarly;
 
 /// Holds back the bytes `from` an offset until the inbox has all before them, and a check has passed since.
 pub(crate) struct Guard<C> {
@@ -91,58 +93,61 @@ enum Setback {
 impl Upload {
     /// Reads the whole file, for its hash. Nothing is sent. Several paths or a folder make one tar file, and `-` is standard input.
     ///
-    /// A profile that names no item is made to name the file. If that is being resumed, the profile is also narrowed to the
-    /// bureau at which it began.
+    /// The profile is made to name the upload. If that is being resumed, it is also narrowed to the bureau at which it began.
     pub fn prepare(
         paths: &[PathBuf],
         reporter: &Reporter,
         profile: &mut Profile,
         service: String,
     ) -> anyhow::Result<Self> {
-        let (contents, manifest, counted) =
-            Contents::read(paths, &reporter.home, &reporter.identity, &record::folder(&reporter.home)?)?;
-        let seed = reporter.identity.seed();
-        let untagged = profile.item.is_none().then(|| Untagged::find(reporter, profile, &service, &manifest));
-        let mut untagged = untagged.transpose()?.unwrap_or_default();
-        // Bytes that were Proved under one policy or story say nothing of another. Under another name, or on their way to
-        // another bureau, they were just as exposed.
-        let [own, as_typed] = [&profile.policy.canonical(), &profile.policy].map(|policy| {
-            let terms = (seed, policy, profile.story.as_deref().map(story_key), counted);
-            ItemTag(*Hash::of("alibi item 1", &terms).0.first_chunk().expect("a hash is longer than a tag"))
-        });
-        let is_spelled =
-            profile.item.is_none() && !(profile.policy.alliances.is_empty() && profile.policy.areas.is_empty());
-        let item = *profile.item.get_or_insert(own);
-        profile.last_attempt = record::last_attempt(&reporter.home, item)?;
-        let (record, choice) = (Record::open(&reporter.home, item)?, record::choice(&service, &profile.bureaus));
-        let known = record.kept().other_tags.iter().copied().chain([as_typed]);
-        let spellings = is_spelled.then(|| Spellings::find(reporter, &manifest, own, known)).transpose()?;
-        // An endpoint's roll does not say which of its inboxes has an item, so no two may have one name for a file.
-        let fresh = || match secret(reporter, item, &manifest) {
-            secret if service == alibi_protocol::mail::SERVICE => (secret, None),
-            secret => (Hash::of("alibi upload to a service 1", &(secret, &service)), None),
-        };
-        let (secret, bureau) = untagged.resumed.take().unwrap_or_else(fresh);
-        if let Some(bureau) = record.kept().bureaus.get(&choice).or(bureau.as_ref()) {
-            profile.bureaus = Bureaus::one(bureau);
+        let mut upload = Self::read(paths, reporter, profile, service)?;
+        // Bytes that were Proved under one policy or story say nothing of another.
+        let terms = (profile.policy.canonical(), profile.story.as_deref().map(story_key), &upload.service);
+        let name = Hash::of("alibi record of an upload 1", &(reporter.identity.seed(), terms, &upload.manifest));
+        let record = Record::open(&reporter.home, name)?;
+        match record.kept() {
+            Some(kept) => (upload.tag, upload.first_day) = (kept.tag, kept.first_day),
+            None => {
+                upload.starts_again = released::has_begun(reporter, profile, &upload.service, &upload.manifest);
+                upload.make_tag(profile, Day::of(SystemTime::now()));
+            }
         }
-        let follows_an_attempt = !record.kept().sessions.is_empty();
-        let (record, untagged, never_twice) = (record.into(), untagged.into(), profile.policy.never_twice);
+        upload.record = Some((record.into(), profile.bureaus.to_string()));
+        (profile.item, profile.first_day) = (Some(upload.tag), upload.first_day);
+        upload.begun_at().into_iter().for_each(|bureau| profile.bureaus = Bureaus::one(&bureau));
+        Ok(upload)
+    }
+
+    /// For the parcel of the item that the profile names. It `is_first` only if this process made the tag, and nothing has used it.
+    pub fn of_item(parcel: PathBuf, reporter: &Reporter, profile: &Profile, is_first: bool) -> anyhow::Result<Self> {
+        let upload = Self::read(&[parcel], reporter, profile, alibi_protocol::mail::SERVICE.into())?;
+        Ok(Self { tag: profile.item.context("it has no tag")?, first_day: profile.first_day, is_first, ..upload })
+    }
+
+    fn read(paths: &[PathBuf], reporter: &Reporter, profile: &Profile, service: String) -> anyhow::Result<Self> {
+        let (contents, manifest) =
+            Contents::read(paths, &reporter.home, &reporter.identity, &record::folder(&reporter.home)?)?;
         Ok(Self {
             contents,
             manifest,
-            secret,
+            reporter: reporter.clone(),
             service,
-            choice,
-            never_twice,
-            record,
-            is_canonical: item == own,
-            follows_an_attempt,
-            spellings: spellings.unwrap_or_default().into(),
-            untagged,
-            held_bytes: OnceLock::new(),
+            never_twice: profile.policy.never_twice,
+            tag: ItemTag([0; _]),
+            first_day: Day(0),
+            is_first: false,
+            record: None,
+            starts_again: false,
+            is_unanswered: true.into(),
             is_handed_over: false.into(),
         })
+    }
+
+    /// Makes it a new upload, and has the profile name that. The inbox's name for it changes too, so it takes over no stored bytes.
+    pub fn make_tag(&mut self, profile: &mut Profile, first_day: Day) {
+        let tag = Origin::new(rand::random(), &profile.policy, first_day).tag(profile.story.as_deref());
+        (self.tag, self.first_day, self.is_first) = (tag, first_day, true);
+        (profile.item, profile.first_day) = (Some(tag), first_day);
     }
 
     pub fn manifest(&self) -> &Manifest {
@@ -151,15 +156,21 @@ impl Upload {
 
     /// The bureau at which an earlier attempt began.
     pub fn begun_at(&self) -> Option<String> {
-        self.record.lock().kept().bureaus.get(&self.choice).cloned()
+        let (record, choice) = self.record.as_ref()?;
+        record.lock().kept()?.bureaus.get(choice).cloned()
     }
 
     /// Forgets that bureau.
     pub fn begin_elsewhere(&self) -> anyhow::Result<()> {
-        self.record
-            .lock()
-            .change(|kept| _ = kept.bureaus.remove(&self.choice))
-            .context("cannot record what is being sent")
+        self.note(|bureaus, choice| _ = bureaus.remove(choice))
+    }
+
+    fn note(&self, change: impl FnOnce(&mut BTreeMap<String, String>, &str)) -> anyhow::Result<()> {
+        let Some((record, choice)) = &self.record else { return Ok(()) };
+        let mut record = record.lock();
+        let mut bureaus = record.kept().map(|kept| kept.bureaus.clone()).unwrap_or_default();
+        change(&mut bureaus, choice);
+        record.keep(Kept { tag: self.tag, first_day: self.first_day, bureaus })
     }
 
     /// Whether the inbox may have stored the file, although it has not said so.
@@ -169,7 +180,12 @@ impl Upload {
 
     /// What the inbox calls it.
     pub fn id(&self) -> UploadId {
-        self.manifest.id(&self.secret)
+        self.manifest.id(&self.secret())
+    }
+
+    /// Makes the upload this reporter's own, so that nobody else can add to it or learn of it.
+    fn secret(&self) -> Hash {
+        secret(&self.reporter, self.tag, &self.manifest)
     }
 
     /// The least and the longest time that the whole file takes on this circuit, if no queue forms.
@@ -188,16 +204,11 @@ impl Upload {
         guard: Guard<impl Check>,
         mut tell: impl FnMut(Progress),
     ) -> anyhow::Result<String> {
-        self.record
-            .lock()
-            .kept()
-            .bureaus
-            .get(&self.choice)
-            .into_iter()
-            .for_each(|it| line.client().keep_to(it.clone()));
+        ensure!(line.client().item() == Some(self.tag), "the session does not name the upload");
+        self.begun_at().into_iter().for_each(|bureau| line.client().keep_to(bureau));
         let (told, mut progress) = watch::channel(Progress::Held(0));
         let (mut status, mut sending) = (line.client().status(), std::pin::pin!(self.keep_trying(line, &guard, &told)));
-        let mut headway = Headway::new(Instant::now());
+        let (mut headway, mut looks) = (Headway::new(Instant::now()), interval(LONGEST_WAIT));
         loop {
             let news = tokio::select! {
                 biased;
@@ -206,6 +217,10 @@ impl Upload {
                 Ok(()) = status.changed() => match headway.see(&status.borrow(), Instant::now()) {
                     Some(news) => news,
                     None => continue,
+                },
+                _ = looks.tick() => match line.is_log_late() {
+                    true => Progress::Waiting(UNSAVED.into()),
+                    false => continue,
                 },
                 () = sleep_until(headway.give_up_at) => {
                     return Err(anyhow!("no progress for {} s: {}", PATIENCE.as_secs(), headway.trouble));
@@ -216,55 +231,28 @@ impl Upload {
         }
     }
 
-    /// Asks the log about her other attempts at the file. Call it once the file is stored, so that it also finds those
-    /// that a copy of her home made meanwhile, and before the line is closed.
-    pub async fn other_attempts(&self, line: &Line) -> Option<Attempts> {
-        let known = |kept: &Kept| kept.sessions.iter().copied().take(MOST_ATTEMPTS + 2).collect();
-        let mut released = Attempts::default();
-        let found = self.spellings.lock().found.clone();
-        for (item, kept) in &found {
-            let ask = async {
-                loop {
-                    match line.call(Request::Attempts { item: *item, known: known(kept) }).await.ok()? {
-                        Reply::Done => sleep(FIRST_WAIT).await,
-                        reply => return codec::decode::<Attempts>(reply.cargo()).ok(),
-                    }
-                }
-            };
-            released = released.and(timeout(LOG_PATIENCE, ask).await.ok()??);
-            released.is_partial |= kept.lacks_an_attempt;
-        }
-        // This comes last, since it answers only for the round trips before it.
-        let own = known(self.record.lock().kept());
-        let needs_notes = self.service.eq_ignore_ascii_case(alibi_protocol::mail::SERVICE);
-        Some(timeout(LOG_PATIENCE, line.client().attempts(own, needs_notes)).await.ok()??.and(released))
+    /// Asks about her other attempts, and for the disowned anchors. Call it once the file is stored, so that it also finds
+    /// those that a copy of her home made meanwhile, and before the line is closed. `None` if no answer comes.
+    pub async fn earlier(&self, line: &Line) -> Option<Earlier> {
+        let asked = (!self.is_first).then_some((self.tag, self.first_day));
+        let (findings, own) = timeout(LOG_PATIENCE, line.client().inquire(asked)).await.ok()??;
+        let none = || (self.tag, Attempts::default(), Grounds { anchors: Some(Default::default()), last_day: Day(0) });
+        let (_, attempts, Grounds { anchors, last_day }) = findings.item.unwrap_or_else(none);
+        let grounds = Grounds { anchors: anchors.map(|theirs| &theirs | &own), last_day: last_day.max(findings.today) };
+        let disowned = disownings::learn(&self.reporter, findings.disowned).ok()?;
+        Some(Earlier { attempts, fall: disowned.and_then(|list| grounds.fall(&list)), grounds })
     }
 
-    /// Whether the inbox's bytes may be the only sign of an earlier attempt. Until the log has answered, her home is believed.
-    pub(crate) fn may_hide_an_attempt(&self, others: Option<Attempts>) -> bool {
-        match others.filter(|it| !it.is_unanswered) {
-            None => !self.follows_an_attempt && self.held_bytes.get() > Some(&0),
-            answered => self.is_unexplained(answered),
-        }
+    /// The count over all attempts, from this one's final tally and whether the log has its count. It heeds no disowning.
+    pub(crate) fn count(&self, tally: &Tally, is_closed: bool, earlier: Option<&Earlier>) -> Account {
+        Account::new(self.manifest.size, tally, is_closed, earlier, self.never_twice)
     }
 
-    /// Whether the inbox had more of the file than her other attempts could have brought.
-    fn is_unexplained(&self, others: Option<Attempts>) -> bool {
-        let counted = others.filter(|it| !it.is_partial && !it.is_unanswered && it.unclosed == 0);
-        let trips = counted.map_or(u64::MAX, |it| (it.proved + it.unproved).saturating_add(it.missing));
-        let held_bytes = self.held_bytes.get().copied().unwrap_or(0);
-        held_bytes.saturating_sub(most_bytes(trips)) > self.untagged.lock().total().bytes.total()
-    }
-
-    /// The count over all attempts, from this one's final tally. It holds even if her home cannot record a loss.
-    pub fn settle(self, tally: &Tally, others: Option<Attempts>) -> (Account, anyhow::Result<()>) {
-        let is_unexplained = self.is_unexplained(others);
-        let (mut record, mut untagged) = (self.record.into_inner(), self.untagged.into_inner().total());
-        // Another inbox would not know.
-        let recorded = record.change(|kept| kept.lacks_an_attempt |= is_unexplained || untagged.record_lost);
-        untagged.record_lost = record.kept().lacks_an_attempt;
-        let account = Account::new(self.manifest.size, tally, others, &untagged, self.never_twice);
-        (account, recorded.context("cannot record what was sent"))
+    /// The same, and it does.
+    pub fn settle(&self, tally: &Tally, is_closed: bool, earlier: Option<&Earlier>) -> Account {
+        earlier
+            .into_iter()
+            .fold(self.count(tally, is_closed, earlier), |account, earlier| account.after(tally, earlier))
     }
 
     async fn keep_trying(
@@ -279,6 +267,7 @@ impl Upload {
                 Ok(path) => return Ok(path),
                 Err(Setback::Final(why)) => return Err(why),
                 Err(Setback::Passing(_)) if line.is_over(&NoReply::Lost) => return Err(anyhow!("the client stopped")),
+                Err(Setback::Passing(_)) if line.is_log_late() => anyhow!(UNSAVED),
                 Err(Setback::Passing(why)) => why,
             };
             let before = told.send_replace(Progress::Waiting(why.to_string()));
@@ -296,14 +285,10 @@ impl Upload {
     ) -> Result<String, Setback> {
         let (news, nudge, (ours, theirs)) = (News::of(line), Notify::new(), tokio::io::duplex(PIECE_BYTES));
         let opened = Stream::open(line.clone(), &self.service, UPLOAD_PORT).await;
-        if let Some((bureau, session)) = line.client().last_sent() {
+        if let Some(bureau) = line.client().last_bureau() {
             let bureau = opened.is_ok().then_some(bureau).inspect(|bureau| line.client().keep_to(bureau.clone()));
-            let recorded = self.record.lock().change(|kept| {
-                kept.bureaus.extend(bureau.map(|bureau| (self.choice.clone(), bureau)));
-                kept.sessions.insert(session);
-                kept.is_canonical |= self.is_canonical;
-            });
-            recorded.context("cannot record what is being sent").map_err(Setback::Final)?;
+            self.note(|bureaus, choice| bureaus.extend(bureau.map(|bureau| (choice.into(), bureau))))
+                .map_err(Setback::Final)?;
         }
         let stream = opened?;
         let outcome = tokio::select! {
@@ -323,33 +308,22 @@ impl Upload {
         guard: &Guard<impl Check>,
         told: &watch::Sender<Progress>,
     ) -> Result<String, Setback> {
-        let questions = [self.untagged.lock().questions(self.id()), self.spellings.lock().questions()].concat();
-        for uploads in questions.chunks(RECALLED_AT_ONCE) {
-            inbox.write_all(&frame(&Ask::Recall { sha256: self.manifest.sha256, uploads: uploads.into() })).await?;
-        }
         // An offer is all that an empty file takes, or one whose pieces an earlier attempt has sent.
-        self.is_handed_over.fetch_or(self.held_bytes.get().is_none(), Ordering::Relaxed);
+        self.is_handed_over.fetch_or(self.is_unanswered.load(Ordering::Relaxed), Ordering::Relaxed);
         inbox.write_all(&self.offer()).await?;
         let mut wait = Duration::ZERO;
         loop {
-            match next_answer(&mut inbox).await? {
-                Answer::Recalled(uploads) => {
-                    uploads.into_iter().for_each(|upload| self.hear(upload));
-                    continue;
-                }
-                Answer::Stored(folder) => {
-                    self.held_bytes.get_or_init(|| self.manifest.size);
-                    return Ok(self.manifest.path_in(&folder));
-                }
+            let answer = next_answer(&mut inbox).await?;
+            self.is_unanswered.store(false, Ordering::Relaxed);
+            match answer {
+                Answer::Stored(folder) => return Ok(self.manifest.path_in(&folder)),
                 Answer::Checking(bytes) => {
-                    self.held_bytes.get_or_init(|| self.manifest.size);
                     // Each question costs a receipt, so a check that stands still is asked ever less often.
                     let stands_still = told.send_replace(Progress::Checking(bytes)) == Progress::Checking(bytes);
                     wait = if stands_still { (2 * wait).clamp(FIRST_WAIT, LONGEST_WAIT) } else { Duration::ZERO };
                     sleep(wait).await;
                 }
                 Answer::Missing { pieces, held_bytes } => {
-                    self.held_bytes.get_or_init(|| held_bytes);
                     self.is_handed_over.store(false, Ordering::Relaxed);
                     self.send_pieces(&mut inbox, &pieces, held_bytes, guard, told).await?;
                     continue;
@@ -360,17 +334,8 @@ impl Upload {
         }
     }
 
-    fn hear(&self, upload: Recalled) {
-        match self.spellings.lock().hear(upload.id) {
-            None => self.untagged.lock().hear(upload),
-            // An inbox whose folder fails says that of whatever it may have, so it counts only for now.
-            Some(_) if upload.has_more => {}
-            Some(tag) => _ = self.record.lock().change(|kept| _ = kept.other_tags.insert(tag)),
-        }
-    }
-
     fn offer(&self) -> Vec<u8> {
-        frame(&Ask::Offer { secret: self.secret, manifest: self.manifest.clone() })
+        frame(&Ask::Offer { secret: self.secret(), manifest: self.manifest.clone() })
     }
 
     /// The next offer goes right behind them.
@@ -417,9 +382,18 @@ impl Upload {
     }
 }
 
-/// That of a new upload.
 pub(crate) fn secret(reporter: &Reporter, item: ItemTag, manifest: &Manifest) -> Hash {
     Hash::of("alibi upload secret 2", &(reporter.identity.seed(), item, manifest))
+}
+
+/// A first day that the log will take in place of this one, which it has refused.
+pub async fn earlier_day(line: &Line, refused: Day) -> anyhow::Result<Day> {
+    let found = timeout(LOG_PATIENCE, line.client().inquire(None)).await.ok().flatten();
+    Ok(found.context(TooEarly)?.0.today.min(Day(refused.0.saturating_sub(1))))
+}
+
+pub(crate) fn is_too_early(why: &anyhow::Error) -> bool {
+    why.is::<TooEarly>() || why.downcast_ref() == Some(&NoReply::Refused(TOO_EARLY))
 }
 
 async fn next_answer(inbox: &mut (impl AsyncRead + Unpin)) -> Result<Answer, Setback> {
@@ -430,6 +404,7 @@ impl From<NoReply> for Setback {
     fn from(why: NoReply) -> Self {
         match why {
             NoReply::Refused(Refusal::Closed) => Self::Final(anyhow!("the client stopped")),
+            NoReply::Refused(why) if why == TOO_EARLY => Self::Final(TooEarly.into()),
             NoReply::Refused(why @ Refusal::Stopped { .. }) => Self::Final(why.into()),
             NoReply::Refused(why) => Self::Passing(why.into()),
             why => Self::Passing(why.into()),
@@ -478,77 +453,10 @@ fn not_an_inbox() -> anyhow::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::transfer::account::Gap;
-
-    const SIZE: u64 = 100_000;
-
-    const ITEM: ItemTag = ItemTag([1; 16]);
-
-    fn upload(home: &tempfile::TempDir) -> Upload {
-        Upload {
-            contents: Contents::default(),
-            is_handed_over: false.into(),
-            manifest: Manifest { name: "a".into(), size: SIZE, sha256: Hash::ZERO },
-            secret: Hash::ZERO,
-            service: String::new(),
-            choice: String::new(),
-            never_twice: false,
-            record: Record::open(&alibi_base::Home::new(home.path()), ITEM).unwrap().into(),
-            is_canonical: false,
-            follows_an_attempt: false,
-            spellings: Mutex::default(),
-            untagged: Mutex::default(),
-            held_bytes: OnceLock::new(),
-        }
-    }
-
-    /// The gap of an attempt from this home, whose inbox held so many bytes.
-    fn gap(home: &tempfile::TempDir, held_bytes: u64, log: Attempts) -> Option<Gap> {
-        let upload = upload(home);
-        upload.held_bytes.set(held_bytes).unwrap();
-        upload.settle(&Tally::default(), Some(log)).0.gap
-    }
-
-    #[test]
-    fn bytes_that_no_attempt_explains_stay_a_gap_when_later_attempts_could_explain_them() {
-        let (home, later) = (tempfile::tempdir().unwrap(), Attempts { sessions: 1, proved: 4, ..Attempts::default() });
-        assert_eq!(gap(&home, SIZE, later), None);
-        assert_eq!(gap(&home, 1, Attempts { is_unanswered: true, ..Attempts::default() }), Some(Gap::Unanswered));
-        assert_eq!(gap(&home, 1, Attempts::default()), Some(Gap::Unrecorded));
-        assert_eq!(gap(&home, 0, later), Some(Gap::Unrecorded));
-    }
-
-    #[test]
-    fn the_inboxs_bytes_may_hide_an_attempt_unless_the_log_explains_them_or_is_silent_beside_her_record() {
-        let hides = |held_bytes, follows_an_attempt| {
-            let upload = Upload { follows_an_attempt, ..upload(&tempfile::tempdir().unwrap()) };
-            upload.held_bytes.set(held_bytes).unwrap();
-            let log = |proved, is_unanswered| Some(Attempts { proved, is_unanswered, ..Attempts::default() });
-            [None, log(4, true), log(3, false), log(4, false)].map(|log| upload.may_hide_an_attempt(log))
-        };
-        assert_eq!(hides(0, false), [false; 4]);
-        assert_eq!(hides(SIZE, false), [true, true, true, false]);
-        assert_eq!(hides(SIZE, true), [false, false, true, false]);
-    }
-
-    #[test]
-    fn bytes_that_no_attempt_explains_are_a_gap_although_her_record_cannot_be_written() {
-        let home = tempfile::tempdir().unwrap();
-        let upload = upload(&home);
-        std::fs::create_dir(home.path().join(format!("uploads/item-{ITEM}.toml"))).unwrap();
-        upload.held_bytes.set(1).unwrap();
-        let (account, recorded) = upload.settle(&Tally::default(), Some(Attempts::default()));
-        assert!(recorded.is_err() && account.gap == Some(Gap::Unrecorded) && account.unknown == SIZE);
-    }
 
     #[tokio::test(start_paused = true)]
     async fn a_connection_that_brings_no_answer_is_left_while_there_is_time_for_another() {
-        let home = tempfile::tempdir().unwrap();
-        let upload = upload(&home);
-        let ((ours, _silent), told) = (tokio::io::duplex(PIECE_BYTES), watch::Sender::new(Progress::Held(0)));
-        assert!(matches!(
-            timeout(PATIENCE / 2, upload.converse(ours, &Guard { from: 0, check: || async { Ok(()) } }, &told)).await,
-            Ok(Err(Setback::Passing(_)))
-        ));
+        let (mut ours, _silent) = tokio::io::duplex(PIECE_BYTES);
+        assert!(matches!(timeout(PATIENCE / 2, next_answer(&mut ours)).await, Ok(Err(Setback::Passing(_)))));
     }
 }

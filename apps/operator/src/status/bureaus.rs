@@ -124,10 +124,6 @@ impl Instance {
             let why = format!("it cannot write to its home, so it confirms no message or file: {fault}");
             problems.push(own((Cause::DiskFull, why)));
         }
-        if checkup.is_inbox_outdated {
-            let why = "its inbox runs an older release, so editors can fetch nothing from it; upgrade and restart it";
-            problems.push(own((Cause::InboxDown, why.into())));
-        }
         let unfinished = ["it has not finished looking through its inbox's stores".to_owned()];
         if !checkup.inbox_down {
             let faults = checkup.stores.as_ref().map_or(&unfinished[..], |stores| &stores.faults);

@@ -1,11 +1,12 @@
 use alibi_base::{Hash, Identity, PublicKey};
 use alibi_proof::{Alliance, Country, Disc, Policy, Timing, Timings};
 use alibi_records::footing::Located;
+use alibi_records::item::Origin;
 use alibi_records::receipts::tree::TreeHead;
 use alibi_records::receipts::{Anchor, Basis, Context, Day, Hop, ItemTag, Record, Run, Session};
 use alibi_records::roster::{Member, Role, Roster};
 use alibi_records::snapshot::CircuitKey;
-use alibi_records::word::Way;
+use alibi_records::word::{KeyStart, Way};
 use serde_json::Value;
 
 use super::*;
@@ -49,7 +50,7 @@ fn word() -> Word {
         last_day: Day(11),
         given_on: Day(12),
         policy: Policy::new(["CN".parse().unwrap()], false),
-        content_proved: true,
+        since: Day(0),
         attempts: Attempts { sessions: 1, proved: 2, unproved: 4, ..Attempts::default() },
         circuits: vec![worst],
         left_out: 0,
@@ -182,31 +183,88 @@ fn the_logs_signature_does_not_excuse_a_slow_round_trip_another_item_or_a_disown
         [(ANCHOR, 11), (ANCHOR, 12), (other, 0)].map(|it| flaw(|_| {}, Some(it)).is_some()),
         [true, false, false]
     );
-    assert!(matches!(flaw(|word| word.rests_on = None, Some((other, 0))), Some(Uncertified::MayBeDisowned(_))));
+    assert!(matches!(
+        flaw(|word| word.rests_on = None, Some((other, 900))),
+        Some(Uncertified::Disowned(Fall::Possible(_)))
+    ));
 }
 
-/// A log of 0.7.0 signed such words.
 #[test]
-fn a_word_that_lacks_receipts_shows_neither_proved_content_nor_all_of_its_anchors() {
-    let (whole, mut roster) = (word().attempts, Roster::default());
+fn a_word_shows_proved_content_only_under_the_policy_and_from_the_first_day_that_its_sender_signed() {
+    let doubt = |policy: &Policy, since| {
+        let mut listing = listing(1);
+        listing.statement = listing.statement.with_origin(&key(2), Origin::new([5; 16], policy, Day(9)));
+        let word = Word { item: listing.statement.item, since: Day(since), ..word() };
+        Certificate::new(listing, word.sign(&key(1))).check(&network(), None).unwrap().word.attempts.doubt
+    };
+    assert_eq!([8, 9, 10].map(|since| doubt(&word().policy, since)), [None, None, Some(Doubt::Loss)]);
+    assert_eq!(doubt(&Policy::new("RU".parse().ok(), false), 9), Some(Doubt::OtherTerms));
+    let undated = certificate(1, |word| word.since = Day(1));
+    assert_eq!(undated.check(&network(), None).unwrap().word.content(), Content::NotKnown);
+}
+
+/// Its log is one of release 0.7.0 or 0.8.0, which signed these fields in this order.
+fn released(
+    content_proved: bool,
+    (proved, unclosed, missing): (u64, u64, u64),
+    is_exposed: bool,
+    founded: Option<Day>,
+) -> String {
+    let Word { sender, sender_name, item, story, first_day, last_day, given_on, policy, circuits, rests_on, .. } =
+        word();
+    let attempts = (1_u64, unclosed, 0_u64, proved, 4_u64, missing, is_exposed, false, false, founded);
+    let signed = (
+        sender,
+        sender_name,
+        item,
+        story,
+        first_day,
+        last_day,
+        given_on,
+        policy,
+        content_proved,
+        attempts,
+        circuits,
+        0_u64,
+        rests_on,
+    );
+    let mut json: Value = from_json(&certificate(1, |_| {}).to_json()).unwrap();
+    json["certificate"] = 1.into();
+    json["log"]["signature"] =
+        serde_json::json!(key(1).sign("alibi word on an item 1", &alibi_base::codec::encode(&signed)));
+    json["log"]["word"].as_object_mut().unwrap().remove("since");
+    json["log"]["word"]["content_proved"] = content_proved.into();
+    json["log"]["word"]["attempts"] = serde_json::json!({
+        "sessions": 1, "unclosed": unclosed, "lost": 0, "proved": proved, "unproved": 4, "missing": missing,
+        "is_exposed": is_exposed, "is_partial": false, "is_unanswered": false, "founded": founded,
+    });
+    json.to_string()
+}
+
+#[test]
+fn a_certificate_of_format_1_keeps_its_verdict() {
+    let mut roster = Roster::default();
     roster.insert(Member { key: PublicKey([8; 32]), name: "paris".into(), role: Role::Disowned { from: Day(12) } });
     let disowned = Disowned::sign(&key(1), std::time::UNIX_EPOCH, 0, &roster);
-    let lacking = [
-        Attempts { unclosed: 1, ..whole },
-        Attempts { missing: 1, ..whole },
-        Attempts { is_partial: true, ..whole },
-        Attempts { proved: 0, unproved: 0, unclosed: 1, ..whole },
-    ];
-    for attempts in lacking {
-        let certificate = certificate(1, |word| word.attempts = attempts);
-        let told = certificate.check(&network(), None).unwrap().to_string();
-        assert!(told.contains("NOT KNOWN") && !told.contains("all content Proved"), "{told}");
-        assert!(certificate.check(&network(), Some(&disowned)).is_err());
+    let judge = |json: String| {
+        let certificate = Certificate::read(json.as_bytes()).unwrap().unwrap();
+        assert_eq!(Certificate::read(certificate.to_json().as_bytes()).unwrap().unwrap(), certificate);
+        let certified = certificate.check(&network(), None).unwrap();
+        assert!(certified.to_string().contains("the attempts that were on record"));
+        (certified.word.content(), certificate.check(&network(), Some(&disowned)).is_ok())
+    };
+    let whole = (2, 0, 0);
+    assert_eq!(judge(released(true, whole, false, None)), (Content::Proved, true));
+    assert_eq!(judge(released(false, whole, false, None)).0, Content::NotKnown);
+    for lacking in [(2, 1, 0), (2, 0, 1), (0, 1, 0)] {
+        assert_eq!(judge(released(true, lacking, false, None)), (Content::NotKnown, false));
     }
-    let founded = |day| Word { attempts: Attempts { founded: Some(Day(day)), ..whole }, ..word() }.content();
-    assert_eq!([9, 10].map(founded), [Content::Proved, Content::NotKnown]);
-    assert_eq!(Word { attempts: Attempts { proved: 0, ..whole }, ..word() }.content(), Content::NotKnown);
-    assert_eq!(Word { attempts: Attempts { is_exposed: true, ..lacking[0] }, ..word() }.content(), Content::NotProved);
+    assert_eq!(
+        [9, 10].map(|day| judge(released(true, whole, false, Some(Day(day)))).0),
+        [Content::Proved, Content::NotKnown]
+    );
+    assert_eq!(judge(released(true, (0, 0, 0), false, None)).0, Content::NotKnown);
+    assert_eq!(judge(released(false, (2, 1, 0), true, None)).0, Content::NotProved);
 }
 
 #[test]
@@ -241,7 +299,8 @@ fn the_longest_policy_and_any_number_of_files_and_circuits_fit() {
         word.rests_on = Some((0..Word::MOST_ANCHORS as u64).map(|number| KeyStart(number.to_le_bytes())).collect());
         (word.sender_name, word.story) = (Some(name.clone()), Some(name));
     });
-    let word = certificate.log.verify(&network()).unwrap();
+    let LogsWord::Present(signed) = &certificate.log else { panic!() };
+    let word = signed.verify(&network()).unwrap();
     let length = certificate.clone().with(footing(word, 2, 15)).to_json().len();
     assert!(length < Certificate::MOST_BYTES, "{length}");
     assert!(!word.circuits.is_empty() && word.circuits.len() as u64 + word.left_out == 256);

@@ -156,13 +156,20 @@ fn a_fault_that_another_tally_found_keeps_its_whole_count() {
 }
 
 #[test]
-fn an_item_whose_earlier_attempt_is_not_in_the_audit_never_has_its_content_proved() {
-    let proved = |previous| {
+fn an_item_has_its_content_proved_only_in_an_audit_that_reaches_back_to_its_first_day() {
+    let proved = |(from, first_day, count): (Option<u16>, Option<u16>, Option<u64>)| {
         let mut context = context(STAGES);
         (context.session.item, context.policy) = (Some(ItemTag([1; 16])), never("CN"));
-        context.session = context.session.following(previous);
-        let quick = Ok(Timings::summed(&[3_000, 30_000, 6_000]).into());
-        audit_attempt(&context, None, quick, Some(1)).items_with_content_proved
+        context.session.first_day = first_day.map(Day);
+        let scope = Filter { from: from.map(Day), ..Filter::default() };
+        let (circuit, mut tally) =
+            (Circuits::default().add(&context).unwrap(), Tally::new(Question { scope, ..Question::default() }));
+        let measured = Ok(Timings::summed(&[3_000, 30_000, 6_000]).into());
+        let claim = Claim { seq: 0, snapshot: SnapshotId { number: 1, hash: None }, lease_age_ms: 0, measured };
+        tally.receipt(&circuit, Day(9), &claim, Verdict::FORGED, None);
+        count.into_iter().for_each(|count| _ = tally.opening_or_closing(&circuit, &Body::Close { count }));
+        tally.report().items_with_content_proved
     };
-    assert_eq!([None, Some(SessionId([7; 16]))].map(proved), [1, 0]);
+    assert_eq!([(None, None, Some(1)), (Some(8), Some(8), Some(1)), (None, Some(8), None)].map(proved), [1; 3]);
+    assert_eq!([(Some(8), None, Some(1)), (Some(9), Some(8), Some(1)), (None, None, None)].map(proved), [0; 3]);
 }

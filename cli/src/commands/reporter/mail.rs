@@ -8,7 +8,10 @@ use alibi_client::{Bureaus, Client, Profile, Reporter};
 use alibi_newsroom::loan;
 use alibi_newsroom::mail::{Facts, Fallen, Fetched, Host, Item, Mailbox, News, Outbox, Reply, State, Unjudged};
 use alibi_newsroom::transfer::Line;
+use alibi_protocol::mail::ItemId;
+use alibi_records::Disowned;
 use alibi_records::receipts::Content;
+use alibi_records::word::Fall;
 use anyhow::{Context, anyhow};
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;
@@ -92,7 +95,7 @@ pub async fn post(asked: &Post) -> anyhow::Result<ExitCode> {
     let ((reporter, profile), json) = (asked.session.profile_for(&asked.paths)?, &asked.json);
     let (outbox, areas) = (Outbox::of(&reporter), &asked.session.settings.policy.parts.never_area);
     let sources = asked.input.gather(asked.message.as_deref(), &asked.paths, areas, &reporter.home)?;
-    let item = outbox.post(sources, &profile).context("nothing was posted")?;
+    let mut item = outbox.post(sources, &profile).context("nothing was posted")?;
     json.note(json!({ "item": item.id, "files": item.files, "files_bytes": item.files_bytes, "facts": null }));
     eprintln!("Sealed into your outbox: {}", files_in_words(item.files, item.files_bytes));
     if !json.wanted {
@@ -104,7 +107,13 @@ pub async fn post(asked: &Post) -> anyhow::Result<ExitCode> {
     }
     let terminal = Terminal::new(&asked.session.way_in)?;
     // Whatever fails from here on is not bad input, which would mean that nothing was sealed.
-    let facts = outbox.deliver(item.id, &terminal).await.map_err(|why| match terminal.may_have_arrived.get() {
+    let delivered = outbox.deliver(item.id, &terminal).await;
+    if let Some(id) = terminal.renamed.get() {
+        item.id = id;
+        json.note(json!({ "item": id }));
+        (!json.wanted).then(|| println!("{id}"));
+    }
+    let facts = delivered.map_err(|why| match terminal.may_have_arrived.get() {
         true => anyhow!("the item may have arrived, and waits in your outbox, which finds out: {why:#}"),
         false => anyhow!("the item is not delivered yet, and waits in your outbox: {why:#}"),
     })?;
@@ -147,9 +156,10 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
         unjudged = Fetched::of(&reporter).judge(&Terminal::new(&asked.way_in)?).await.err();
     }
     let (listing, is_judged) = (outbox.list()?, unjudged.is_none());
-    asked.json.note(json!({ "items": Vec::from_iter(listing.items.iter().map(in_json)) }));
+    let disowned = listing.disowned.as_ref();
+    asked.json.note(json!({ "items": Vec::from_iter(listing.items.iter().map(|item| in_json(item, disowned))) }));
     if !asked.json.wanted {
-        listing.items.iter().for_each(|item| println!("{}", in_words(item)));
+        listing.items.iter().for_each(|item| println!("{}", in_words(item, disowned)));
     }
     tell_fallen(&reporter, unjudged, &asked.json)?;
     for why in &listing.damaged {
@@ -164,7 +174,7 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
     anyhow::ensure!(waiting == 0 || !sends, "not every item is delivered yet");
     anyhow::ensure!(!has_stopped, UNASKED);
     anyhow::ensure!(is_well, "not every bureau has said whether it still has your items");
-    anyhow::ensure!(!sends || listing.items.iter().all(|item| !item.is_unjudged), Unjudged);
+    anyhow::ensure!(!sends || listing.items.iter().all(|item| !item.is_unjudged(disowned)), Unjudged);
     anyhow::ensure!(is_judged, UNJUDGED);
     Ok(ExitCode::SUCCESS)
 }
@@ -218,14 +228,16 @@ fn tell_fallen(reporter: &Reporter, unjudged: Option<anyhow::Error>, json: &Json
     let fallen = Fetched::of(reporter).fallen()?;
     let unjudged = unjudged.map(|why| format!("{why:#}")).inspect(|why| eprintln!("alibi: {why}"));
     json.note(json!({ "fallen": fallen, "unjudged": unjudged }));
-    for Fallen { id, posted_ms } in fallen {
-        eprintln!(
-            "The operator has disowned a machine that timed {id:.8}, which you sent at {}, so its \
-             proofs have fallen. `alibi outbox --remove {id:.8}` ends this notice.",
-            time_in_words(posted_ms)
-        );
+    for Fallen { id, posted_ms, is_certain } in fallen {
+        let which = format!("{id:.8}, which you sent at {}", time_in_words(posted_ms));
+        eprintln!("{} `alibi outbox --remove {id:.8}` ends this notice.", fall_in_words(&which, is_certain));
     }
     Ok(())
+}
+
+fn fall_in_words(item: &str, is_certain: bool) -> String {
+    let (timed, have) = if is_certain { ("timed", "have") } else { ("may have timed", "may have") };
+    format!("The operator has disowned a machine that {timed} {item}, so its proofs {have} fallen.")
 }
 
 /// Every line of the editor's is set in, so none can pass for a heading.
@@ -242,17 +254,17 @@ fn show(reply: &Reply, is_new: bool, folder: Option<PathBuf>) {
     }
 }
 
-fn in_json(item: &Item) -> serde_json::Value {
+fn in_json(item: &Item, disowned: Option<&Disowned>) -> serde_json::Value {
     let Item { id, story, posted_ms, files, files_bytes, is_unasked, .. } = item;
-    let state = item.state_to_show();
+    let state = item.state_to_show(disowned);
     json!({
         "id": id, "story": story, "posted_ms": posted_ms, "files": files, "files_bytes": files_bytes, "state": state,
         "is_unasked": is_unasked,
     })
 }
 
-fn in_words(item: &Item) -> String {
-    let state = match &item.state_to_show() {
+fn in_words(item: &Item, disowned: Option<&Disowned>) -> String {
+    let state = match &item.state_to_show(disowned) {
         State::Waiting { trouble: None } => "waiting".to_owned(),
         State::Waiting { trouble: Some(why) } => format!("waiting: {why}"),
         State::Stopped => "stopped at your --stop-after; `alibi outbox --resume` lets it go on".to_owned(),
@@ -283,6 +295,8 @@ struct Terminal<'a> {
     has_connected: Cell<bool>,
     has_stored: Cell<bool>,
     may_have_arrived: Cell<bool>,
+    /// The id that an item was last given.
+    renamed: Cell<Option<ItemId>>,
 }
 
 impl<'a> Terminal<'a> {
@@ -294,6 +308,7 @@ impl<'a> Terminal<'a> {
             has_connected: Cell::default(),
             has_stored: Cell::default(),
             may_have_arrived: Cell::default(),
+            renamed: Cell::default(),
         })
     }
 
@@ -347,6 +362,7 @@ impl Host for Terminal<'_> {
                 sent.closed.as_ref().inspect_err(|unfinished| eprintln!("alibi: {unfinished}")).ok();
                 eprintln!("{}", running::in_words(&sent.tally));
                 sent.account.gap.iter().for_each(|gap| eprintln!("{gap}, so more may have gone Unproved."));
+                sent.account.doubt.iter().for_each(|doubt| eprintln!("Its verdict is in doubt, since {doubt}."));
                 eprintln!("Stored {id:.8} at the bureau {}: {}.", sent.bureau, facts_in_words(&sent.facts()));
             }
             News::MayHaveArrived => self.may_have_arrived.set(true),
@@ -358,8 +374,12 @@ impl Host for Terminal<'_> {
             }
             News::Lost => eprintln!("Its bureau no longer has {id:.8}, or has it only damaged, so it goes again."),
             News::Orphaned => eprintln!("Nobody to whom {id:.8} was sealed still edits its story, so it goes again."),
-            News::Disowned => {
-                eprintln!("The operator has disowned a machine that timed {id:.8}, so its proofs have fallen.")
+            News::Disowned(fall) => {
+                eprintln!("{}", fall_in_words(&format!("{id:.8}"), matches!(fall, Fall::Certain(_))))
+            }
+            News::Renamed(former) => {
+                self.renamed.set(Some(id));
+                eprintln!("This machine's date is ahead of the log's, so the item {former:.8} is now {id}.")
             }
             News::Fetched => eprintln!("An editor has {id:.8}, so it leaves your outbox."),
         }

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use alibi_client::{Bureaus, Outlook, Profile, Reporter};
-use alibi_newsroom::transfer::upload::{Progress, Upload};
+use alibi_newsroom::transfer::upload::{Progress, TooEarly, Upload, earlier_day};
 use alibi_newsroom::transfer::{Account, Estimate, Line};
 use alibi_records::receipts::{Attempts, Content};
 use anyhow::{Context, anyhow};
@@ -76,11 +76,13 @@ async fn connect(
 pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
     let (reporter, mut profile) = asked.session.profile_for(&asked.paths)?;
     let chosen = profile.bureaus.clone();
-    let upload = Upload::prepare(&asked.paths, &reporter, &mut profile, asked.service.clone()).map_err(nothing_sent)?;
-    let (json, manifest) = (&asked.json, upload.manifest());
+    let prepared = Upload::prepare(&asked.paths, &reporter, &mut profile, asked.service.clone());
+    let (json, mut upload) = (&asked.json, prepared.map_err(nothing_sent)?);
+    let manifest = upload.manifest();
     json.note(json!({ "timing": profile.timing, "size": manifest.size, "sha256": manifest.sha256.to_string() }));
-    let connect = async |reporter: &Reporter, profile| connect(reporter, profile, &chosen, &upload).await;
-    let (line, outlook) = asked.session.way_in.enter(reporter, profile, connect).await.map_err(nothing_sent)?;
+    let enter = async |reporter: &Reporter, profile| connect(reporter, profile, &chosen, &upload).await;
+    let (mut line, outlook) =
+        asked.session.way_in.enter(reporter.clone(), profile.clone(), enter).await.map_err(nothing_sent)?;
     forecast(&upload, &outlook);
     let forecast_s = upload.forecast(&outlook).map(|time| time.as_secs_f64());
     json.note(json!({ "circuit": doctor::in_json(&outlook), "forecast_s": forecast_s }));
@@ -88,15 +90,33 @@ pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
         running::close(&line).await;
         return Ok(ExitCode::SUCCESS);
     }
+    if upload.starts_again {
+        eprintln!(
+            "An earlier release has sent or begun this file. It starts again, and the verdict is about this upload alone"
+        );
+    }
     let (mut stop, mut meter) = (pin!(crate::signals::stop_signal()?), Meter::new(upload.manifest().size));
+    let send = async {
+        loop {
+            match upload.send(&line, |progress| meter.show(progress, &line)).await {
+                Err(why) if why.is::<TooEarly>() => {
+                    let first_day = earlier_day(&line, profile.first_day).await?;
+                    running::close(&line).await;
+                    upload.make_tag(&mut profile, first_day);
+                    line = connect(&reporter, profile.clone(), &chosen, &upload).await?.0;
+                }
+                stored => return stored,
+            }
+        }
+    };
     let stored = tokio::select! {
-        stored = upload.send(&line, |progress| meter.show(progress, &line)) => stored,
+        stored = send => stored,
         () = &mut stop => Err(anyhow!("interrupted")),
     };
     meter.bar.finish_and_clear();
-    let others = match stored {
+    let earlier = match stored {
         Ok(_) => tokio::select! {
-            others = upload.other_attempts(&line) => others,
+            earlier = upload.earlier(&line) => earlier,
             () = stop => None,
         },
         Err(_) => None,
@@ -110,10 +130,8 @@ pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
         false => "the file is not delivered yet; the same command resumes it",
     })?;
     super::send::tell_unsealed("file", json);
-    let (mut account, recorded) = upload.settle(&tally, others);
-    account.content = account.content.given(saved);
-    recorded.unwrap_or_else(|why| eprintln!("alibi: {why:#}"));
-    tell_count(&account, others, json);
+    let account = upload.settle(&tally, saved, earlier.as_ref());
+    tell_count(&account, earlier.map(|earlier| earlier.attempts), json);
     if !json.wanted {
         writeln!(stdout(), "Stored as {path}, and its hash is checked")
             .context("delivered, but where it is stored could not be written")?;
@@ -126,13 +144,16 @@ pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
 }
 
 /// Gives both facts about an item: how much was Unproved, and whether any of its content was.
-pub fn tell_count(account: &Account, others: Option<Attempts>, json: &Json) {
+fn tell_count(account: &Account, others: Option<Attempts>, json: &Json) {
     let mut bytes = json!(account);
     bytes["record_lost"] = account.gap.is_some().into();
-    json.note(json!({ "bytes": bytes, "earlier": others }));
+    let mut earlier = json!(others);
+    // Scripts for release 0.8.0 read this. With no answer, the whole is now null.
+    others.iter().for_each(|_| earlier["is_unanswered"] = false.into());
+    json.note(json!({ "bytes": bytes, "earlier": earlier }));
     json.note(json!({ "content": account.content, "content_proved": account.content.is_proved() }));
     json.note(json!({ "unproved_round_trips": account.unproved_trips }));
-    let Attempts { sessions, proved, unproved, missing, founded, .. } = others.unwrap_or_default();
+    let Attempts { sessions, proved, unproved, missing, .. } = others.unwrap_or_default();
     if sessions > 0 {
         let [proved, unproved, missing] = [proved, unproved, missing].map(HumanCount);
         eprintln!(
@@ -140,25 +161,16 @@ pub fn tell_count(account: &Account, others: Option<Attempts>, json: &Json) {
         );
     }
     let bound = if unproved > 0 { "up to " } else { "" };
+    let unproved = HumanCount(account.unproved);
     match account.gap {
-        None => {
-            eprintln!(
-                "Over all attempts on record at this file, {bound}{} bytes went Unproved",
-                HumanCount(account.unproved)
-            )
-        }
+        None => eprintln!("Over all attempts at this upload, {bound}{unproved} bytes went Unproved"),
         Some(gap) => eprintln!(
-            "Over the attempts that can be counted, {bound}{} bytes went Unproved\n{gap}. So the whole file has no known \
-             verdict: any of it may have gone Unproved, and more than once",
-            HumanCount(account.unproved)
+            "Over the round trips that can be counted, {bound}{unproved} bytes went Unproved\n{gap}. So the count of \
+             Unproved round trips is at least {}",
+            HumanCount(account.unproved_trips)
         ),
     }
-    if let Some(day) = founded {
-        eprintln!(
-            "The witnesses were founded anew on {day}. An attempt from before that is on record only if the log, this \
-             inbox or your home still has it"
-        );
-    }
+    account.fall.iter().for_each(|fall| eprintln!("Its proofs do not stand: {fall}"));
     if account.gap.is_none() && account.unknown > 0 {
         let unknown = HumanCount(account.unknown);
         eprintln!("Up to {unknown} more have no known verdict; an editor's audit shows their receipts");
@@ -170,7 +182,8 @@ pub fn tell_count(account: &Account, others: Option<Attempts>, json: &Json) {
              pieces' keys never left this machine. The option --accept-proved-content accepts that, here and in an audit"
         ),
         (Content::NotKnown, _) => eprintln!(
-            "Some of its content may have gone by Unproved round trips: that is not known, since receipts may be lacking"
+            "Some of its content may have gone by Unproved round trips: that is not known{}",
+            account.doubt.map(|doubt| format!(", since {doubt}")).unwrap_or_default()
         ),
         (Content::NotProved, _) => eprintln!(
             "Some of its content may have gone by Unproved round trips. It was encrypted, and may or may not have crossed a \

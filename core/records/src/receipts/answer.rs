@@ -68,6 +68,8 @@ pub enum NotSaved {
     Malformed,
     #[error("too few of the log's witnesses answer")]
     Unwitnessed,
+    #[error("the item's first day is after the log's date")]
+    BeforeFirstDay,
 }
 
 impl NotSaved {

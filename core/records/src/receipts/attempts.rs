@@ -1,13 +1,10 @@
-//! What the network remembers of the sessions in which a reporter has tried to send one item.
+//! What the log has of the sessions in which a reporter has tried to send one item, and the verdict that follows.
 
 use alibi_base::PublicKey;
 use alibi_proof::{Reason, Verdict};
 use serde::{Deserialize, Serialize};
 
-use crate::receipts::{Context, Day, ItemTag, Session, SessionId, short_hash};
-
-/// The most attempts at one item that can be counted.
-pub const MOST_ATTEMPTS: usize = 1_000;
+use crate::receipts::{Context, ItemTag, Session, SessionId, short_hash};
 
 alibi_base::byte_string!(
     /// One sender's item. Another reporter who has seen its tag can add no attempt to it.
@@ -23,22 +20,33 @@ pub type Attempt = (ItemMark, SessionId);
 #[serde(deny_unknown_fields)]
 pub struct Attempts {
     pub sessions: u64,
-    /// Those of which no shard that answered has a closing count, and which may have sent any amount.
+    /// Those that have no closing count, and may have made any number of round trips.
     pub unclosed: u64,
-    /// Those of the unclosed of which no such shard has any record.
-    pub lost: u64,
     /// Round trips. A missing one is within its session's count, and has no receipt.
     pub proved: u64,
     pub unproved: u64,
     pub missing: u64,
     /// An Unproved one [may have exposed content](Context::may_expose_content).
     pub is_exposed: bool,
-    /// Some of their records were pruned, or were too many to count.
+    /// These counts may leave out records that are lost, pruned or too many.
     pub is_partial: bool,
-    /// A shard that may have more did not answer.
-    pub is_unanswered: bool,
-    /// The day on which the witnesses were founded anew, and so forgot the attempts until then.
-    pub founded: Option<Day>,
+    pub doubt: Option<Doubt>,
+}
+
+/// Why the log cannot show that every key which left was a Proved piece's. The first that applies is given.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Doubt {
+    #[error("the log has lost receipts, or its witnesses were founded anew, on the item's first day or since")]
+    Loss,
+    #[error("some of the item's receipts were pruned")]
+    Pruned,
+    #[error("an attempt at the item had another policy or story")]
+    OtherTerms,
+    #[error("the log has no Proved receipt of the item")]
+    NoProof,
+    #[error("an attempt under never-twice, or by a release up to 0.8.0, lacks its closing count or a receipt")]
+    Uncounted,
 }
 
 /// Whether all of an item's content went by Proved round trips. The worst is first, so the least of its parts' is the whole's.
@@ -53,8 +61,6 @@ pub enum Content {
 
 impl Content {
     /// The one rule, for the sender, the log, the desk, an audit and `verify`.
-    ///
-    /// A round trip with no receipt shows nothing. The log may have overruled it, and nobody can tell which anchors timed it.
     pub fn of(is_exposed: bool, has_every_receipt: bool) -> Self {
         match (is_exposed, has_every_receipt) {
             (true, _) => Self::NotProved,
@@ -104,28 +110,17 @@ impl Context {
 impl Attempts {
     /// Whether every one of their round trips has its receipt in the count.
     pub fn is_counted(&self) -> bool {
-        !self.is_partial && !self.is_unanswered && (self.unclosed, self.missing) == (0, 0)
+        !self.is_partial && (self.unclosed, self.missing) == (0, 0)
     }
 
-    /// With those at the same bytes under another tag.
     #[must_use]
-    pub fn and(self, other: Self) -> Self {
-        Self {
-            sessions: self.sessions.saturating_add(other.sessions),
-            unclosed: self.unclosed.saturating_add(other.unclosed),
-            lost: self.lost.saturating_add(other.lost),
-            proved: self.proved.saturating_add(other.proved),
-            unproved: self.unproved.saturating_add(other.unproved),
-            missing: self.missing.saturating_add(other.missing),
-            is_exposed: self.is_exposed || other.is_exposed,
-            is_partial: self.is_partial || other.is_partial,
-            is_unanswered: self.is_unanswered || other.is_unanswered,
-            founded: self.founded.max(other.founded),
-        }
+    pub fn doubting(self, doubt: Doubt) -> Self {
+        let is_partial = self.is_partial || matches!(doubt, Doubt::Loss | Doubt::Pruned);
+        Self { is_partial, doubt: Some(self.doubt.map_or(doubt, |own| own.min(doubt))), ..self }
     }
 
     /// Of what they carried.
     pub fn content(&self) -> Content {
-        Content::of(self.is_exposed, self.is_counted())
+        Content::of(self.is_exposed, self.doubt.is_none())
     }
 }

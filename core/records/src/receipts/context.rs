@@ -65,7 +65,7 @@ pub struct Session {
 }
 
 alibi_base::byte_string!(
-    /// A hash of an item under a key of its sender's, which tells nobody else what the item is.
+    /// Names an item, and tells nobody what it is. See [`Origin`](crate::item::Origin).
     ItemTag,
     16
 );

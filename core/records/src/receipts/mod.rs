@@ -14,7 +14,6 @@ mod day;
 mod export;
 mod filter;
 mod judge;
-mod lineage;
 mod permit;
 mod planted;
 mod record;
@@ -29,7 +28,7 @@ mod verify;
 
 pub use all_clear::AllClear;
 pub use answer::{NotSaved, Saved};
-pub use attempts::{Attempt, Attempts, Content, ItemMark, MOST_ATTEMPTS};
+pub use attempts::{Attempt, Attempts, Content, Doubt, ItemMark};
 pub use checkpoint::Checkpoint;
 pub use context::{Anchor, Basis, Context, Hop, ItemTag, Link, MAX_CONTEXT_BYTES, MAX_LABEL_BYTES, Session, SessionId};
 pub use cosigner::{CosignerKey, Cosigners};
@@ -37,7 +36,6 @@ pub use day::Day;
 pub use export::{Closing, Evidence, Line, Listing, Logged, Opening, Place, Receipt};
 pub use filter::{Filter, Matcher};
 pub use judge::{Circuit, Circuits};
-pub use lineage::{IdStart, Lineage};
 pub use permit::Permit;
 pub use record::{Record, SNAPSHOT_LOST, Verdicts};
 pub use rule::{Limits, Times};
@@ -50,7 +48,7 @@ pub use story::{check_new_story, check_story, same_story, story_key};
 pub use verify::{Flaw, Verified, Verifier};
 
 /// The first half of a value's hash, which is enough for a name.
-fn short_hash(domain: &str, value: &impl serde::Serialize) -> [u8; 16] {
+pub(crate) fn short_hash(domain: &str, value: &impl serde::Serialize) -> [u8; 16] {
     let hash = with_encoding(value, |bytes| alibi_base::Hash::of_parts(&[domain.as_bytes(), &[0], bytes]));
     *hash.0.first_chunk().expect("a hash has 32 bytes")
 }

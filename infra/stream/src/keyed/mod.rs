@@ -1,7 +1,7 @@
 //! Sending bytes so that a detour exposes none of them; no I/O.
 //!
 //! Each round trip carries one *piece*, encrypted under a fresh key of its own. The [`Sealer`] gives out that key only once
-//! the round trip is Proved. Otherwise it destroys the key, and sends those bytes again as a new piece. Keys ride on later
+//! the log has saved the round trip as Proved. Otherwise it destroys the key, and sends those bytes again as a new piece. Keys ride on later
 //! pieces, beside their bytes and not under their keys.
 //!
 //! So whoever records every round trip that crosses a forbidden country, and later breaks the circuit's own encryption, has

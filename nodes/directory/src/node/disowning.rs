@@ -25,7 +25,7 @@ impl Call for Time {
 impl Server {
     pub(super) fn serve_disowned(&self) {
         self.serve(Callers::Replicas, |_, _, Time| async { Ok(alibi_net::clock::wall()) });
-        self.serve(Callers::Readers, |server, _, GetDisowned| async move {
+        self.serve(Callers::Judges, |server, _, GetDisowned| async move {
             let as_of = server.time_of_a_majority().await?;
             server
                 .replica

@@ -98,7 +98,6 @@ impl Stores {
         let round = |survey: &Survey| self.give(survey, last, survey.wants_despite_removal(last, |_| true));
         let (copied, second) = (round(&first).copied, round(&self.survey()));
         ensure!(second.failed == 0, "{} could not be copied", counted(second.failed, "item"));
-        self.give_attempts(&first, last).context("the notes of attempts could not be copied")?;
 
         let after = self.survey();
         let saved = after.backup()?;
@@ -132,9 +131,6 @@ impl Stores {
             let store = &self.0[index].label;
             ensure!(survey.0[index].is_ok(), "{store} cannot be read, so it was not restored; the others were");
             ensure!(filled.failed == 0, "{} could not be copied to {store}", counted(filled.failed, "item"));
-        }
-        for index in 0..filled.len() {
-            self.give_attempts(&survey, index).context("the items were restored, but not the notes of attempts")?;
         }
         let spoilt = saved.recorded.iter().filter(|name| !survey.accounts_for(name)).count();
         let items_are = counted_as(spoilt, "item is", "items are");

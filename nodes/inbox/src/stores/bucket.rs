@@ -5,7 +5,6 @@ use std::ops::Range;
 
 use alibi_base::Hash;
 use alibi_stores::{Caller, S3, version_of};
-use futures_util::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::sync::Semaphore;
@@ -79,16 +78,6 @@ impl Medium for Bucket {
         let found = self.caller.call(LISTING_BYTES, self.s3.objects.list_with_delimiter(Some(&key(path)?)))?;
         let paths = found.objects.into_iter().map(|object| object.location).chain(found.common_prefixes);
         Ok(paths.filter_map(|path| path.filename().map(str::to_owned)).collect())
-    }
-
-    /// One request lists many folders.
-    fn list_folders(&self, path: &str) -> io::Result<Vec<(String, String)>> {
-        let found: Vec<_> = self.caller.call(LISTING_BYTES, self.s3.objects.list(Some(&key(path)?)).try_collect())?;
-        let split = |object: &object_store::ObjectMeta| {
-            let (folder, name) = object.location.as_ref().strip_prefix(path)?.strip_prefix('/')?.split_once('/')?;
-            Some((folder.into(), name.into()))
-        };
-        Ok(found.iter().filter_map(split).collect())
     }
 
     fn open(&self, path: &str) -> io::Result<Box<dyn Read + '_>> {

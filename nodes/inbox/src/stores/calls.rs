@@ -220,15 +220,6 @@ impl Stores {
         self.start([index], wait, move |_, member| work(member)).next().expect("one store was called").1
     }
 
-    /// Returns as soon as a majority has done the work, or cannot. The rest go on with it.
-    pub(crate) fn by_majority<T: Send + 'static>(
-        &self,
-        wait: Wait,
-        work: impl Fn(usize, &Member) -> io::Result<T> + Send + Sync + 'static,
-    ) -> io::Result<Vec<T>> {
-        self.start(self.all(), wait, work).majority()
-    }
-
     pub(super) fn blame(&self, index: usize, error: &io::Error) -> io::Error {
         io::Error::new(error.kind(), format!("{}: {error}", self.0[index].label))
     }

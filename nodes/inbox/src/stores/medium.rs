@@ -25,18 +25,6 @@ pub trait Medium: Send + Sync {
     /// The names directly under a path, which are none if there is no such path.
     fn list(&self, path: &str) -> io::Result<Vec<String>>;
 
-    /// The names in each folder that is directly under a path, each after that folder's.
-    fn list_folders(&self, path: &str) -> io::Result<Vec<(String, String)>> {
-        let mut all = Vec::new();
-        for folder in self.list(path)? {
-            match self.list(&format!("{path}/{folder}")) {
-                Err(why) if why.kind() == io::ErrorKind::NotADirectory => {}
-                names => all.extend(names?.into_iter().map(|name| (folder.clone(), name))),
-            }
-        }
-        Ok(all)
-    }
-
     /// Fails with `NotFound` only if the store answers that nothing is there.
     fn open(&self, path: &str) -> io::Result<Box<dyn Read + '_>>;
 

@@ -5,7 +5,6 @@
 
 mod adopt;
 mod aliases;
-mod attempts;
 pub mod backup;
 mod bucket;
 mod calls;

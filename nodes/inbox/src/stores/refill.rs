@@ -32,7 +32,11 @@ pub(super) struct Work {
 
 impl Stores {
     pub(super) fn inspect(&self, survey: &Survey, index: usize) -> Work {
-        survey.0[index].iter().for_each(|_| self.0[index].medium.tidy());
+        if survey.0[index].is_ok() {
+            self.0[index].medium.tidy();
+            // What fails now is left to the next inspection.
+            super::released::remove_attempts(&self.0[index]).ok();
+        }
         self.inspect_those(survey, index, |_| true)
     }
 
@@ -54,11 +58,6 @@ impl Stores {
         let (store, filled) = (&self.0[index].label, self.give(muster, index, muster.wants(index)));
         if filled.copied > 0 {
             tracing::info!(store, items = filled.copied, "refilled a store");
-        }
-        if muster.needs_attempts(index)
-            && let Err(error) = self.give_attempts(muster, index)
-        {
-            return tracing::warn!(store, %error, "cannot give a store the notes of attempts");
         }
         if let Err(error) = self.mark_if_caught_up(muster, index) {
             tracing::warn!(store, %error, "cannot mark a store");

@@ -1,6 +1,6 @@
-//! Reading the stores of releases up to 0.7.0.
+//! Reading the stores of earlier releases.
 //!
-//! There, an editor removed an item by deleting it from an inbox's own folder, which alone had a `format`. And a note
+//! Up to 0.7.0, an editor removed an item by deleting it from an inbox's own folder, which alone had a `format`. And a note
 //! of removal stayed even if its item came back.
 
 use std::io;
@@ -15,6 +15,14 @@ pub const FORMAT: u32 = 1;
 /// The records of those releases lack this last line, and they take it for a comment.
 pub const RECORD_END: &str = "# format 2\n";
 const RECORDS_TRIED: usize = 16;
+
+/// Release 0.8.0 kept a folder here for each item, which named the log's sessions that had carried it.
+pub fn remove_attempts(member: &Member) -> io::Result<()> {
+    const ATTEMPTS: &str = "attempts";
+    let items = member.medium.list(ATTEMPTS)?;
+    items.iter().try_for_each(|item| member.medium.remove(&format!("{ATTEMPTS}/{item}")))?;
+    items.first().map_or(Ok(()), |_| member.medium.remove(ATTEMPTS))
+}
 
 /// Whether one of those releases has written to this very store. A refill writes each record anew.
 pub fn has_written(member: &Member, stock: &Stock) -> bool {

@@ -95,8 +95,9 @@ impl Stores {
         });
         let mut wants = Vec::from_iter(self.all().map(|index| survey.wants(index)));
         for (index, wants) in wants.iter_mut().enumerate() {
+            let is_new = matches!(survey.standing(index), Some(Standing::Blank | Standing::Filling));
             // A new store does not count without its notes of removal either.
-            wants.retain(|want| matches!(want, Want::Copy(_)) || survey.needs_attempts(index));
+            wants.retain(|want| matches!(want, Want::Copy(_)) || is_new);
         }
         if wants.iter().any(|wants| !wants.is_empty()) {
             std::thread::sleep(SETTLING);
@@ -108,15 +109,11 @@ impl Stores {
                 });
             }
         }
-        // Nothing else shows that a new store which has every item is kept from counting.
-        let awaits_notes = |index: usize| survey.needs_attempts(index) && wants[index].is_empty();
-        let is_awaited = survey.is_whole() && self.all().any(awaits_notes);
-        let by_notes = is_awaited.then(|| self.conditions_by_attempts(&survey));
         let condition = |index: usize| match (&survey.0[index], &trials[index], wants[index].len()) {
             (Err(_), ..) => Condition::Unread,
             (_, Err(why), _) if why.kind() == io::ErrorKind::TimedOut => Condition::Slow,
             (_, Err(_), _) => Condition::Unwritable,
-            (.., 0) => by_notes.as_ref().map_or(Condition::Whole, |conditions| conditions[index]),
+            (.., 0) => Condition::Whole,
             (.., lacking) => Condition::Lacks(lacking as u64),
         };
         for (member, trial) in self.0.iter().zip(&trials) {

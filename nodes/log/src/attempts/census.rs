@@ -1,95 +1,84 @@
-//! Finding every attempt at an item: the witnesses name them, and the shards say what became of each.
+//! Finding every attempt at an item, by asking every shard once each is found whole.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use alibi_base::{Home, PublicKey};
 use alibi_directory::Follower;
-use alibi_records::receipts::{ItemMark, SessionId};
-use alibi_records::witness::GroupName;
-use alibi_replica::{Group, Witnesses};
+use alibi_records::Network;
+use alibi_records::receipts::{Day, ItemTag};
+use alibi_replica::Witnesses;
 use alibi_rpc::Node;
-use tokio::task::JoinSet;
+use futures_util::future::try_join_all;
+use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, timeout};
 
-use super::handover::{HANDOVERS, handover_of, is_lasting};
 use super::{FindAttempts, Trace};
+use crate::calls::Losses;
+use crate::{Pinned, Shards};
 
-const WITNESS_TIME: Duration = Duration::from_secs(5);
 /// Several elections long.
-const SHARD_TIME: Duration = Duration::from_secs(15);
+const PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Clone)]
 pub struct Census {
     node: Node,
+    /// Its `network.toml` may gain keys at any time.
+    home: Home,
     pub(super) directory: Follower,
     witnesses: Witnesses,
-    /// It stays so, since a shard that is added later never meets a lone witness.
-    is_handed_over: Arc<AtomicBool>,
+    /// A check may wait seconds for a bureau that is down, so questions share the latest if they can.
+    latest: Arc<Mutex<Option<Arc<Check>>>>,
+}
+
+/// What an audit from one day on would have found of the log as a whole.
+struct Check {
+    begun: Instant,
+    from: Day,
+    shards: Shards,
+    pinned: Vec<Pinned>,
+    /// The last day of which the log may lack receipts.
+    lacks_until: Option<Day>,
 }
 
 impl Census {
-    pub fn new(node: Node, directory: Follower, witnesses: Witnesses) -> Self {
-        let set = witnesses.set();
-        let needs_no_handover = set.generation == 0 && is_lasting(&set);
-        Self { node, directory, witnesses, is_handed_over: Arc::new(needs_no_handover.into()) }
+    pub fn new(node: Node, home: Home, directory: Follower, witnesses: Witnesses) -> Self {
+        Self { node, home, directory, witnesses, latest: Arc::default() }
     }
 
-    /// `known` are the attempts that the asker remembers. `None` if no quorum of the witnesses answers.
-    pub async fn take(&self, question: FindAttempts, known: &[SessionId]) -> Option<Trace> {
-        self.take_with(question, known, None).await
+    /// The item must have been stored for at least its `age`. `None` unless the directory, the witnesses and every shard answer.
+    pub async fn take(&self, client: PublicKey, item: ItemTag, first_day: Day, age: Duration) -> Option<Trace> {
+        let (stored, mut since) = (Instant::now().checked_sub(age).unwrap_or_else(Instant::now), first_day);
+        let take = async {
+            loop {
+                let Check { shards, pinned, lacks_until, .. } = &*self.check(since, stored).await?;
+                let find =
+                    async |it: &Pinned| shards.read(it.shard, &FindAttempts { client, item, whole: it.tree }).await;
+                let mut trace = Trace::since(since, *lacks_until >= Some(since));
+                try_join_all(pinned.iter().map(find)).await?.into_iter().for_each(|shards| trace.add(shards));
+                // The log's date may have gone back since it took an opening.
+                match trace.evidence.days {
+                    Some((first, _)) if first < since => since = first,
+                    _ => return anyhow::Ok(trace),
+                }
+            }
+        };
+        let taken = timeout(PATIENCE, take).await.ok()?;
+        taken.inspect_err(|why| tracing::debug!("cannot count an item's attempts: {why:#}")).ok()
     }
 
-    /// The same, if one of those is still `running`, and has made so many round trips.
-    pub async fn take_with(
-        &self,
-        question: FindAttempts,
-        known: &[SessionId],
-        running: Option<(SessionId, u64)>,
-    ) -> Option<Trace> {
-        let mark = ItemMark::new(&question.client, question.item);
-        // This comes first, or the attempts could be read before a handover that it then sees done.
-        let is_handed_over = self.is_handed_over().await?;
-        let (set, named) = self.witnesses.attempts_at(mark, WITNESS_TIME).await.ok()?;
-        let founded = set.founded_on();
-        let others = named.iter().chain(known).copied().filter(|session| Some(*session) != question.own);
-        // Witnesses that lack the very attempt which asks are not the ones that the log writes to.
-        let is_named = question.own.map_or(!named.is_empty(), |own| named.contains(&own));
-        let mut trace = Trace::expecting(others, founded, is_named && is_handed_over && is_lasting(&set));
-        trace.own = question.own;
-        running.into_iter().for_each(|(session, trips)| trace.expect_count(session, trips));
-        if trace.is_whole() {
-            return Some(trace);
+    async fn check(&self, from: Day, after: Instant) -> anyhow::Result<Arc<Check>> {
+        let mut latest = self.latest.lock().await;
+        if let Some(check) = latest.as_ref().filter(|it| it.begun >= after && it.from <= from) {
+            return Ok(check.clone());
         }
-        let ask = |shard: Group| async move { shard.call(&question, SHARD_TIME).await.ok() };
-        let mut answers = JoinSet::from_iter(self.shards().await?.map(|(_, shard)| ask(shard)));
-        while !trace.is_whole()
-            && let Some(answer) = answers.join_next().await
-        {
-            trace.add(answer.ok().flatten());
-        }
-        Some(trace)
-    }
-
-    async fn is_handed_over(&self) -> Option<bool> {
-        if !self.is_handed_over.load(Relaxed) {
-            let (set, done) = self.witnesses.attempts_at(HANDOVERS, WITNESS_TIME).await.ok()?;
-            let is_done = |(group, _)| matches!(group, GroupName::Shard(shard) if done.contains(&handover_of(shard)));
-            self.is_handed_over
-                .fetch_or(is_lasting(&set) && !done.is_empty() && self.shards().await?.all(is_done), Relaxed);
-        }
-        Some(self.is_handed_over.load(Relaxed))
-    }
-
-    /// The registers name those that a restored directory has forgotten, and the directory those that new witnesses lack.
-    async fn shards(&self) -> Option<impl Iterator<Item = (GroupName, Group)>> {
-        let registers = self.witnesses.read_all(WITNESS_TIME).await.ok()?.groups();
-        let roster = self.directory.view().roster.clone();
-        let started = (0..roster.log_shards()).filter(|shard| roster.has_started(*shard));
-        let mut shards =
-            BTreeMap::from_iter(started.map(|shard| (GroupName::Shard(shard), roster.log_replicas(shard))));
-        shards.extend(registers.into_iter().map(|(group, held)| (group, held.voters())));
-        shards.remove(&GroupName::Directory);
-        Some(shards.into_iter().map(|(group, replicas)| (group, Group::new(&self.node, &replicas))))
+        let (begun, home) = (Instant::now(), self.home.clone());
+        let network = spawn_blocking(move || Network::of(&home)).await??;
+        let shards = Shards::for_node(&self.node, network, &self.witnesses, &self.directory).await?;
+        let pinned = shards.pin().await?;
+        let (losses, _) = shards.losses(Losses { from: Some(from), to: None }).await?;
+        let lacks_until = losses.into_iter().map(|(_, loss)| loss).chain(shards.forgotten()).map(|loss| loss.to).max();
+        Ok(latest.insert(Arc::new(Check { begun, from, shards, pinned, lacks_until })).clone())
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use alibi_proof::Policy;
-use alibi_records::receipts::{Basis, Context, Day, MAX_CONTEXT_BYTES, Times};
+use alibi_records::receipts::{Basis, Context, Day, MAX_CONTEXT_BYTES, Times, story_key};
 use alibi_records::word::{KeyStart, Way, Word, Worst};
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +13,7 @@ const MOST_WAYS: usize = 256;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Evidence {
-    /// Each story and policy, up to two. An honest client gives an item one.
+    /// Each story and policy, up to two, however they are spelled. An honest client gives an item one.
     pub terms: Vec<(Option<String>, Policy)>,
     /// The first and the last.
     pub days: Option<(Day, Day)>,
@@ -43,6 +43,10 @@ impl Evidence {
         self.add(Self { days: Some((day, day)), rests_on, ..Self::default() });
     }
 
+    pub fn has_proof(&self) -> bool {
+        !self.circuits.is_empty()
+    }
+
     pub fn add(&mut self, Self { terms, days, circuits, left_out, rests_on }: Self) {
         terms.iter().for_each(|(story, policy)| self.take_terms(story, policy));
         self.days = self.days.into_iter().chain(days).reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
@@ -52,7 +56,13 @@ impl Evidence {
     }
 
     fn take_terms(&mut self, story: &Option<String>, policy: &Policy) {
-        if self.terms.len() < 2 && !self.terms.iter().any(|terms| (&terms.0, &terms.1) == (story, policy)) {
+        let meaning = |story: &Option<String>, policy: &Policy| {
+            (story.as_deref().map(|it| story_key(it).into_owned()), policy.canonical())
+        };
+        let is_same = |(its_story, its_policy): &(_, _)| {
+            (its_story, its_policy) == (story, policy) || meaning(its_story, its_policy) == meaning(story, policy)
+        };
+        if self.terms.len() < 2 && !self.terms.iter().any(is_same) {
             self.terms.push((story.clone(), policy.clone()));
         }
     }

@@ -1,19 +1,12 @@
 //! What became of a reporter's attempts at an item.
 //!
-//! **The rule.** The witnesses name the attempts, and the count is whole only if the log has each one's signed closing
-//! count, and a receipt for every round trip within it.
-//!
-//! A session's opening names its item. No payload leaves until the log confirms that opening, and the log first has a quorum
-//! of the witnesses note it. So every attempt that sent a byte is named, whatever becomes of her home, the directory or any
-//! shard. An attempt that the log has lost is then seen to be lost, and an item with no other attempt needs no shard at all.
-//!
-//! The witnesses name every attempt only if they were several from the start, or once each shard has made its [`handover`].
-//! Otherwise every shard must answer, and name those that it has. Her home names those that it has in any case.
-//! Each attempt also [names the one before it](alibi_records::receipts::Lineage), which shows one that all the others have forgotten.
+//! The log is their only memory. A piece's key leaves only once its round trip is saved as Proved, and no session is opened
+//! before its item's first day. So a log that is whole since that day has the receipt of every piece that anyone can read,
+//! whatever became of the sender, her home or the inbox. The [`Census`] checks that each shard is whole, as an audit does.
 
 mod census;
 mod evidence;
-mod handover;
+mod inquiries;
 mod locating;
 mod trace;
 mod vouching;
@@ -22,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use alibi_base::PublicKey;
+use alibi_records::receipts::tree::TreeHead;
 use alibi_records::receipts::{ItemMark, ItemTag, SessionId};
 use alibi_replica::Unavailable;
 use alibi_rpc::Call;
@@ -29,28 +23,28 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 pub use self::census::Census;
-pub use self::handover::hand_over;
+pub use self::inquiries::Inquiries;
 pub use self::locating::Locate;
 pub use self::trace::Trace;
 pub use self::vouching::Vouch;
+use crate::calls::{Refusal, Reply};
 use crate::reading::Reading;
 use crate::store::items;
 use crate::store::{ReadError, View};
 
-/// From an endpoint to any replica: what has this shard saved, before this call, of a client's sessions for an item?
+/// From an endpoint or another shard to any replica: what has this shard saved, before this call, of a client's sessions for an item?
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct FindAttempts {
-    /// The one whose circuit brought the question.
-    pub client: PublicKey,
-    pub item: ItemTag,
-    /// The session that is asking, which is left out.
-    pub own: Option<SessionId>,
+    client: PublicKey,
+    item: ItemTag,
+    /// A tree that was found whole. The call is refused unless the shard's begins with it.
+    whole: TreeHead,
 }
 
 impl Call for FindAttempts {
     const NAME: &'static str = "log.attempts";
     const MAX_REPLY: usize = Trace::MOST_BYTES;
-    type Reply = Result<Trace, Unavailable>;
+    type Reply = Reply<Trace>;
 }
 
 /// All questions together use one thread, for one read of `items` or one segment at a time, and in turn. So none can
@@ -66,23 +60,24 @@ impl Finder {
         Self { log, turn: Semaphore::new(1).into() }
     }
 
-    pub async fn find(self, FindAttempts { client, item, own }: FindAttempts) -> Result<Trace, Unavailable> {
+    pub async fn find(self, FindAttempts { client, item, whole }: FindAttempts) -> Reply<Trace> {
         let _share = self.log.share_of(client).acquire_owned().await;
-        let (files, size) = self.log.replica.read(|log| (log.files().clone(), log.tree().size)).await?;
-        let (mark, mut trace) = (ItemMark::new(&client, item), Trace::default());
-        let mut segments = BTreeMap::<u64, BTreeSet<SessionId>>::new();
+        let (TreeHead { size, .. }, true) = self.log.tree_after(Some(whole)).await? else {
+            return Ok(Err(Refusal::OutOfRange));
+        };
+        let (files, mark) = (self.log.replica.local(|log| log.files().clone())?, ItemMark::new(&client, item));
+        let (mut trace, mut segments) = (Trace::default(), BTreeMap::<u64, BTreeSet<SessionId>>::new());
         for offset in items::reads(&files) {
             let files = files.clone();
-            for (segment, session) in self.step(size, move |_| Ok(items::find(&files, mark, offset)?)).await? {
-                if Some(session) != own && segment < size && trace.admits(session) {
-                    segments.entry(segment).or_default().insert(session);
-                }
+            let rows = self.step(size, move |_| Ok(items::find(&files, mark, offset)?)).await?;
+            for (segment, session) in rows.into_iter().filter(|(segment, _)| *segment < size) {
+                segments.entry(segment).or_default().insert(session);
             }
         }
         for (segment, sessions) in segments {
             trace = self.step(size, move |view| trace.follow(view, segment, sessions).map(|()| trace)).await?;
         }
-        Ok(trace)
+        Ok(Ok(trace))
     }
 
     async fn step<T: Send + 'static>(

@@ -3,91 +3,71 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use alibi_proof::Verdict;
-use alibi_records::receipts::{Attempts, Body, Day, IdStart, Lineage, MOST_ATTEMPTS, SessionId, UNKNOWN_COUNT};
-use alibi_records::roster::{Role, Roster};
-use alibi_records::word::{KeyStart, Word};
+use alibi_records::receipts::{Attempts, Body, Day, Doubt, SessionId, UNKNOWN_COUNT};
+use alibi_records::word::{Grounds, Word};
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
 use super::evidence::Evidence;
 use crate::store::{ReadError, View};
 
-const MOST_RANGES: usize = 100_000;
+/// One shard counts so many sessions and stretches of claims together. Past that it still reads every record, for the verdict.
+const MOST_ENTRIES: usize = 100_000;
 
 /// A claim that is saved twice, in one shard or in two, counts once.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Trace {
     sessions: BTreeMap<SessionId, Claimed>,
     ranges: usize,
-    is_exposed: bool,
-    is_partial: bool,
-    is_unanswered: bool,
-    founded: Option<Day>,
-    /// No shard can have a session that was not expected.
-    names_all: bool,
-    /// The session that is asking, and is left out.
-    pub(super) own: Option<SessionId>,
+    /// All but the counts.
+    found: Attempts,
+    /// The day from which losses were looked for.
+    pub(super) since: Day,
     pub(super) evidence: Evidence,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct Claimed {
-    /// No shard has told of it yet.
-    is_lost: bool,
-    lineage: Option<Lineage>,
+    needs_every_receipt: bool,
     count: Option<u64>,
     saved: RangeInclusiveSet<u64>,
     unproved: RangeInclusiveSet<u64>,
 }
 
 impl Trace {
-    pub const MOST_BYTES: usize = 64 * MOST_ATTEMPTS + 24 * MOST_RANGES + Evidence::MOST_BYTES;
+    pub const MOST_BYTES: usize = 32 * MOST_ENTRIES + Evidence::MOST_BYTES;
 
-    /// Before any shard has answered. The witnesses that name these sessions were `founded` anew on that day, if ever.
-    pub fn expecting(sessions: impl IntoIterator<Item = SessionId>, founded: Option<Day>, are_current: bool) -> Self {
-        let mut trace = Self { founded, names_all: are_current && founded.is_none(), ..Self::default() };
-        sessions.into_iter().for_each(|session| _ = trace.admits(session));
-        trace.sessions.values_mut().for_each(|claimed| claimed.is_lost = true);
-        trace
-    }
-
-    /// Takes a client's word for the count of an expected session that is still running.
-    pub fn expect_count(&mut self, session: SessionId, count: u64) {
-        self.sessions.entry(session).or_default().count = Some(count);
-    }
-
-    pub fn has_all_of(&self, session: SessionId) -> bool {
-        self.sessions.get(&session).is_some_and(|claimed| claimed.missing() == Some(0))
-    }
-
-    /// Notes a session, if there is room for it.
-    pub fn admits(&mut self, session: SessionId) -> bool {
-        let fits = self.sessions.len() < MOST_ATTEMPTS || self.sessions.contains_key(&session);
-        self.is_partial |= !fits;
-        fits.then(|| self.sessions.entry(session).or_default()).is_some()
+    /// Before any shard has answered.
+    pub fn since(since: Day, has_loss: bool) -> Self {
+        let found = Attempts::default();
+        Self { since, found: if has_loss { found.doubting(Doubt::Loss) } else { found }, ..Self::default() }
     }
 
     /// Takes the records of these sessions in the segment that starts at this leaf.
     pub fn follow(&mut self, view: &View, segment: u64, sessions: BTreeSet<SessionId>) -> Result<(), ReadError> {
-        let followed = view.follow(segment, sessions, |session, context, stored| {
-            self.is_exposed |= stored.verdicts.iter().any(|verdict| context.may_expose_content(*verdict));
+        let followed = view.follow(segment, sessions.clone(), |session, context, stored| {
+            self.found.is_exposed |= stored.verdicts.iter().any(|verdict| context.may_expose_content(*verdict));
             self.evidence.take(context, stored);
-            self.sessions.entry(session).or_default().lineage = context.session.lineage();
-            self.take(session, &stored.body, &stored.verdicts);
+            self.take(session, context.needs_every_receipt(), &stored.body, &stored.verdicts);
         });
         match followed {
-            Err(ReadError::Pruned(_)) => self.is_partial = true,
+            Err(ReadError::Pruned(_)) => {
+                sessions.into_iter().for_each(|session| self.take(session, false, &Body::Open { number: 0 }, &[]));
+                self.found = self.found.doubting(Doubt::Pruned);
+            }
             other => other.map(|(day, rests_on)| self.evidence.take_segment(day, rests_on))?,
         }
         Ok(())
     }
 
-    fn take(&mut self, session: SessionId, body: &Body, verdicts: &[Verdict]) {
-        if self.ranges >= MOST_RANGES {
-            return self.is_partial = true;
+    fn take(&mut self, session: SessionId, needs_every_receipt: bool, body: &Body, verdicts: &[Verdict]) {
+        if self.sessions.len() + self.ranges >= MOST_ENTRIES {
+            let found = Attempts { is_partial: true, ..self.found };
+            return self.found = if needs_every_receipt { found.doubting(Doubt::Uncounted) } else { found };
         }
         let claimed = self.sessions.entry(session).or_default();
         self.ranges -= claimed.ranges();
+        claimed.needs_every_receipt |= needs_every_receipt;
         if let Body::Close { count } = *body {
             claimed.count = claimed.count.max((count != UNKNOWN_COUNT).then_some(count));
         }
@@ -98,69 +78,60 @@ impl Trace {
         self.ranges += claimed.ranges();
     }
 
-    /// Takes a shard's own trace, or `None` if it gave none.
-    pub fn add(&mut self, shards: Option<Self>) {
-        let Some(shards) = shards else { return self.is_unanswered = true };
-        self.evidence.add(shards.evidence);
-        self.is_exposed |= shards.is_exposed;
-        self.is_partial |= shards.is_partial;
-        for (session, Claimed { lineage, count, saved, unproved, .. }) in shards.sessions {
+    /// Takes a shard's own trace.
+    pub fn add(&mut self, Self { sessions, found, evidence, .. }: Self) {
+        self.evidence.add(evidence);
+        self.found = found.doubt.into_iter().fold(self.found, Attempts::doubting);
+        self.found.is_exposed |= found.is_exposed;
+        self.found.is_partial |= found.is_partial;
+        for (session, Claimed { needs_every_receipt, count, saved, unproved }) in sessions {
             let claimed = self.sessions.entry(session).or_default();
-            (claimed.is_lost, claimed.count) = (false, claimed.count.max(count));
-            claimed.lineage = claimed.lineage.or(lineage);
+            claimed.needs_every_receipt |= needs_every_receipt;
+            claimed.count = claimed.count.max(count);
             claimed.saved.extend(saved);
             claimed.unproved.extend(unproved);
         }
     }
 
-    /// Whether no other shard can have a round trip to add.
-    pub fn is_whole(&self) -> bool {
-        self.names_all && self.sessions.values().all(|claimed| claimed.missing() == Some(0)) && self.forgotten() == 0
+    /// Leaves the count of a session that is still running to its client.
+    pub fn leave_out(&mut self, running: SessionId) {
+        self.sessions.remove(&running);
     }
 
-    /// How many attempts nothing names but a later attempt.
-    fn forgotten(&self) -> u64 {
-        let named = BTreeSet::from_iter(self.sessions.values().filter_map(|claimed| claimed.lineage?.previous()));
-        named.difference(&self.sessions.keys().chain(&self.own).map(IdStart::of).collect()).count() as u64
-    }
-
-    /// Whether an attempt may have come before these that neither they nor the witnesses would name.
-    pub fn may_lack_its_start(&self) -> bool {
-        self.founded.is_some() && self.sessions.values().any(|claimed| !claimed.is_lost && claimed.lineage.is_none())
-    }
-
-    /// Whether a silent shard seems to have claims of a session that is still running.
-    pub fn awaits_claims_of(&self, session: SessionId) -> bool {
-        let has_no_gap = |it: &Claimed| it.saved.last().is_some_and(|last| *last.end() < members(&it.saved));
-        self.is_unanswered
-            && !self.sessions.get(&session).is_some_and(|it| !it.is_lost && (it.saved.is_empty() || has_no_gap(it)))
-    }
-
-    /// If any proof rests on an anchor that is disowned, none counts as one: a trace does not say which.
-    pub fn total_if_disowned(&self, roster: &Roster) -> Option<Attempts> {
-        let (Evidence { rests_on, days, .. }, total) = (&self.evidence, self.total());
-        let (_, last_day) = (*days)?;
-        let is_used = |key| rests_on.len() > Word::MOST_ANCHORS || rests_on.contains(&KeyStart::of(key));
-        roster
-            .members()
-            .find(|it| matches!(it.role, Role::Disowned { from } if from <= last_day) && is_used(&it.key))?;
-        Some(Attempts { proved: 0, unproved: total.proved + total.unproved, is_exposed: true, ..total })
+    /// Takes word that the log has shown a reader so many sessions before.
+    pub fn expect(&mut self, sessions: u64) {
+        if sessions > self.sessions.len() as u64 {
+            self.found.sessions = sessions;
+            self.found = if self.found.is_partial { self.found } else { self.found.doubting(Doubt::Loss) };
+        }
     }
 
     pub fn total(&self) -> Attempts {
-        let Self { is_exposed, is_partial, founded, .. } = *self;
-        let is_unanswered = self.is_unanswered && !self.is_whole();
-        let mut total = Attempts { is_exposed, is_partial, is_unanswered, founded, ..Attempts::default() };
-        [total.sessions, total.unclosed, total.lost] = [self.forgotten(); 3];
+        let mut total = Attempts { sessions: self.found.sessions.max(self.sessions.len() as u64), ..self.found };
         for claimed in self.sessions.values() {
-            total.sessions += 1;
             total.unclosed += u64::from(claimed.missing().is_none());
-            total.lost += u64::from(claimed.is_lost);
             total.proved += members(&claimed.saved) - members(&claimed.unproved);
             total.unproved += members(&claimed.unproved);
             total.missing = total.missing.saturating_add(claimed.missing().unwrap_or(0));
         }
-        total
+        let doubts = [
+            (self.evidence.terms.len() > 1).then_some(Doubt::OtherTerms),
+            (!self.evidence.has_proof()).then_some(Doubt::NoProof),
+            self.sessions
+                .values()
+                .any(|it| it.needs_every_receipt && it.missing() != Some(0))
+                .then_some(Doubt::Uncounted),
+        ];
+        doubts.into_iter().flatten().fold(total, Attempts::doubting)
+    }
+
+    /// Wherever the verdict is in doubt, so is which anchors timed the item.
+    pub fn grounds(&self) -> Grounds {
+        let Evidence { rests_on, days, .. } = &self.evidence;
+        match days.filter(|_| self.total().doubt.is_none() && rests_on.len() <= Word::MOST_ANCHORS) {
+            Some((_, last_day)) => Grounds { anchors: Some(rests_on.clone()), last_day },
+            None => Grounds::UNKNOWN,
+        }
     }
 }
 
@@ -182,101 +153,121 @@ fn members(set: &RangeInclusiveSet<u64>) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use alibi_base::codec;
-    use alibi_proof::Reason;
-    use alibi_records::receipts::Claim;
+    use alibi_base::{Hash, codec};
+    use alibi_proof::{Reason, Timing, Timings};
+    use alibi_records::receipts::{Claim, Content, Link};
     use alibi_records::snapshot::SnapshotId;
+    use alibi_records::word::{Way, Worst};
 
     use super::*;
 
-    const SESSION: SessionId = SessionId([1; 16]);
+    /// One shard's, which has a proof.
+    fn shard() -> Trace {
+        let way = Way {
+            bureau: "paris".into(),
+            anchors: Vec::new(),
+            borders: Hash::ZERO,
+            timing: Timing::Own,
+            link: Link::Udp,
+        };
+        let circuits = vec![Worst::of_one(way, Timings::summed(&[1]), 0)];
+        Trace {
+            evidence: Evidence { circuits, days: Some((Day(1), Day(1))), ..Evidence::default() },
+            ..Trace::default()
+        }
+    }
 
-    /// One shard's, with claims that are Proved or not, and perhaps a count.
-    fn trace(claims: impl IntoIterator<Item = (u64, bool)>, count: Option<u64>) -> Trace {
-        let mut trace = Trace::default();
-        assert!(trace.admits(SESSION));
-        for (seq, is_proved) in claims {
+    /// Adds a session's claims, which are Proved or not, and perhaps its count.
+    fn add(trace: &mut Trace, session: u128, needs_all: bool, claims: &[(u64, bool)], count: Option<u64>) {
+        let session = SessionId(session.to_le_bytes());
+        for &(seq, is_proved) in claims {
             let snapshot = SnapshotId { number: 1, hash: None };
             let claim = Claim { seq, snapshot, lease_age_ms: 0, measured: Err(Reason::TooSlow) };
             let verdict = if is_proved { Verdict::FORGED } else { Verdict::Unproved(Reason::TooSlow) };
-            trace.take(SESSION, &Body::Claims(vec![claim].into()), &[verdict]);
+            trace.take(session, needs_all, &Body::Claims(vec![claim].into()), &[verdict]);
         }
-        count.into_iter().for_each(|count| trace.take(SESSION, &Body::Close { count }, &[]));
+        count.into_iter().for_each(|count| trace.take(session, needs_all, &Body::Close { count }, &[]));
+    }
+
+    fn one(needs_all: bool, claims: &[(u64, bool)], count: Option<u64>) -> Trace {
+        let mut trace = shard();
+        add(&mut trace, 1, needs_all, claims, count);
         trace
     }
 
-    fn total(shards: impl IntoIterator<Item = Trace>) -> Attempts {
-        let mut all = Trace::default();
-        shards.into_iter().for_each(|shard| all.add(Some(shard)));
-        all.total()
+    fn all(has_loss: bool, shards: impl IntoIterator<Item = Trace>) -> Trace {
+        let mut all = Trace::since(Day(1), has_loss);
+        shards.into_iter().for_each(|shard| all.add(shard));
+        all
     }
 
     #[test]
-    fn a_silent_shard_matters_only_if_an_attempt_is_not_whole_or_the_witnesses_may_have_forgotten_one() {
-        let outcome = |named: &[SessionId], founded, shard| {
-            let mut all = Trace::expecting(named.iter().copied(), founded, true);
-            [None, Some(shard)].into_iter().for_each(|shard| all.add(shard));
-            (all.total().is_unanswered, all.total().lost)
-        };
-        assert_eq!(outcome(&[], None, Trace::default()), (false, 0));
-        assert_eq!(outcome(&[SESSION], None, trace([(0, true)], Some(1))), (false, 0));
-        assert_eq!(outcome(&[SESSION], None, trace([(0, true)], Some(2))), (true, 0));
-        assert_eq!(outcome(&[SESSION], None, Trace::default()), (true, 1));
-        assert_eq!(outcome(&[], Some(Day(1)), Trace::default()), (true, 0));
-        assert!(!Trace::expecting([], None, false).is_whole());
+    fn a_session_that_was_cut_short_spoils_the_count_but_the_verdict_only_if_it_needs_every_receipt() {
+        for count in [None, Some(UNKNOWN_COUNT), Some(0), Some(2)] {
+            let [kept, needing] = [false, true].map(|needs_all| all(false, [one(needs_all, &[(0, true)], count)]));
+            assert!(
+                kept.total().content().is_proved() && !kept.total().is_counted() && kept.grounds().anchors.is_some()
+            );
+            assert_eq!((needing.total().doubt, needing.grounds()), (Some(Doubt::Uncounted), Grounds::UNKNOWN));
+        }
+        let mut mixed = one(true, &[(0, true)], Some(1));
+        add(&mut mixed, 2, false, &[(3, true)], None);
+        assert!(mixed.total().content().is_proved());
+        assert_eq!(one(false, &[(u64::MAX, true)], Some(1)).total().unclosed, 1);
     }
 
     #[test]
-    fn an_attempt_that_only_a_later_one_names_is_lost_until_a_shard_has_it() {
-        let (first, mut resumed) = (SessionId([2; 16]), trace([(0, true)], Some(1)));
-        let with = |founded, shard: &Trace| {
-            let mut all = Trace::expecting([SESSION], founded, true);
-            all.add(Some(shard.clone()));
-            all
+    fn the_verdict_is_the_first_that_applies() {
+        let whole = || one(false, &[(0, true)], Some(1));
+        let doubt = |trace: Trace| (trace.total().content(), trace.total().doubt);
+        assert_eq!(doubt(all(false, [whole(), Trace::default()])), (Content::Proved, None));
+        assert_eq!(doubt(all(true, [whole()])), (Content::NotKnown, Some(Doubt::Loss)));
+        assert_eq!(doubt(all(false, [Trace::default()])), (Content::NotKnown, Some(Doubt::NoProof)));
+        let under = |story: &str| {
+            let mut trace = whole();
+            trace.evidence.terms.push((Some(story.into()), Default::default()));
+            trace
         };
-        assert_eq!([None, Some(Day(1))].map(|founded| with(founded, &resumed).may_lack_its_start()), [false, true]);
-        resumed.sessions.get_mut(&SESSION).unwrap().lineage = Some(Lineage::After(IdStart::of(&first)));
-        assert!(!with(Some(Day(1)), &resumed).may_lack_its_start());
-        let (mut all, mut other) = (with(None, &resumed), Trace::default());
-        assert!(!all.is_whole() && all.total().lost == 1 && !all.total().content().is_proved());
-        assert!(Trace { own: Some(first), ..all.clone() }.is_whole());
-        other.take(first, &Body::Close { count: 0 }, &[]);
-        all.add(Some(other));
-        assert!(all.is_whole() && all.total().sessions == 2 && all.total().content().is_proved());
+        assert_eq!(doubt(all(false, ["one", "other"].map(under))), (Content::NotKnown, Some(Doubt::OtherTerms)));
+        assert_eq!(doubt(all(false, ["caf\u{e9}", "cafe\u{301}"].map(under))), (Content::Proved, None));
+        let exposed = Trace { found: Attempts { is_exposed: true, ..Attempts::default() }, ..whole() };
+        assert_eq!(doubt(all(true, [exposed, whole()])).0, Content::NotProved);
+        let mut seen_before = whole();
+        seen_before.expect(2);
+        assert_eq!((seen_before.total().sessions, seen_before.total().doubt), (2, Some(Doubt::Loss)));
     }
 
     #[test]
     fn a_session_that_is_split_between_shards_counts_each_claim_once_and_by_its_worse_verdict() {
-        let shards =
-            [trace([(0, true), (1, true), (2, true)], None), trace([(1, true), (2, false), (4, true)], Some(6))];
+        let shards = [
+            one(false, &[(0, true), (1, true), (2, true)], None),
+            one(false, &[(1, true), (2, false), (4, true)], Some(6)),
+        ];
         let expected = Attempts { sessions: 1, proved: 3, unproved: 1, missing: 2, ..Attempts::default() };
-        assert_eq!(total(shards), expected);
+        assert_eq!(all(false, shards).total(), expected);
     }
 
     #[test]
-    fn a_session_is_closed_only_by_a_count_that_covers_its_claims() {
-        let unclosed = |seq, count| total([trace([(seq, true)], count)]).unclosed;
-        assert_eq!([None, Some(UNKNOWN_COUNT), Some(0), Some(1)].map(|count| unclosed(0, count)), [1, 1, 1, 0]);
-        assert_eq!(unclosed(u64::MAX, Some(1)), 1);
-    }
-
-    #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_an_item_with_over_a_thousand_sound_attempts_is_proved() {
-        let mut all = Trace::default();
-        for session in (0..=MOST_ATTEMPTS as u128).map(|number| SessionId(number.to_le_bytes())) {
-            if all.admits(session) {
-                all.take(session, &Body::Close { count: 0 }, &[]);
-            }
+    fn an_item_with_over_a_thousand_sound_attempts_is_proved() {
+        for needs_all in [false, true] {
+            let mut trace = shard();
+            (0..1_001).for_each(|session| add(&mut trace, session, needs_all, &[(0, true)], Some(1)));
+            assert_eq!(trace.total(), Attempts { sessions: 1_001, proved: 1_001, ..Attempts::default() });
         }
-        assert!(all.total().content().is_proved(), "a known issue");
     }
 
     #[test]
-    fn no_reporter_can_make_a_trace_outgrow_its_reply_or_pass_for_whole_when_it_is_cut() {
-        let mut trace = trace((0..MOST_RANGES as u64).map(|number| (u64::MAX - 2 * number, false)), None);
-        assert!(trace.is_partial);
-        let admitted = (0..2_000_u128).filter(|number| trace.admits(SessionId(number.to_le_bytes()))).count();
-        assert!(admitted < MOST_ATTEMPTS && codec::encode(&trace).len() < Trace::MOST_BYTES);
+    fn no_reporter_can_make_a_trace_outgrow_its_reply_or_pass_for_counted_when_it_is_cut() {
+        let (mut gapped, mut many) = (shard(), shard());
+        for number in 0..MOST_ENTRIES as u64 + 1 {
+            add(&mut gapped, 1, false, &[(u64::MAX - 2 * number, false)], None);
+            add(&mut many, number.into(), false, &[], Some(u64::MAX - 1));
+        }
+        for mut trace in [gapped, many] {
+            assert!(codec::encode(&trace).len() < Trace::MOST_BYTES);
+            assert!(trace.total().is_partial && trace.total().content().is_proved());
+            add(&mut trace, u128::MAX, true, &[], Some(0));
+            assert_eq!(trace.total().doubt, Some(Doubt::Uncounted));
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::PublicKey;
-use alibi_records::receipts::{Filter, ItemTag, MOST_ATTEMPTS, SessionId};
+use alibi_records::receipts::{Day, Filter, ItemTag};
 use alibi_records::roster::Role;
 use alibi_records::word::{SignedWord, Word};
 use alibi_replica::Unavailable;
@@ -12,8 +12,8 @@ use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 use tokio::task::{JoinSet, spawn_blocking};
 
+use super::Census;
 use super::evidence::Evidence;
-use super::{Census, FindAttempts};
 use crate::Shards;
 use crate::calls::{Refusal, Reply};
 use crate::reading::{Reading, narrow};
@@ -27,15 +27,16 @@ const STAGGER: Duration = Duration::from_secs(3);
 pub struct Vouch {
     pub client: PublicKey,
     pub item: ItemTag,
-    /// Up to [`MOST_ATTEMPTS`] that the reader has seen. They count even if the witnesses lack them.
-    pub known: Vec<SessionId>,
-    /// The fewest round trips that could have carried what the reader has of the item. If the log has fewer, it lacks an attempt.
-    pub least_trips: u64,
+    /// As its sender has stated it.
+    pub first_day: Day,
+    /// The item has been stored for at least this long.
+    pub age: Duration,
+    /// How many of its sessions the log has shown the reader. If it has fewer now, it has lost some.
+    pub sessions_seen: u64,
 }
 
 impl Call for Vouch {
     const NAME: &'static str = "log.vouch.2";
-    const MAX_REQUEST: usize = 20 * MOST_ATTEMPTS;
     type Reply = Reply<Option<SignedWord>>;
 }
 
@@ -47,25 +48,19 @@ impl Census {
         role: Role,
         call: Vouch,
     ) -> Reply<Option<SignedWord>> {
-        let Vouch { client, item, known, least_trips } = call;
+        let Vouch { client, item, first_day, age, sessions_seen } = call;
         let Ok(scope) = narrow(Filter { clients: Some([client].into()), ..Filter::default() }, reader, &role) else {
             return Ok(Err(Refusal::NotYours));
         };
-        let trace = self.take(FindAttempts { client, item, own: None }, &known).await.ok_or(Unavailable::NoQuorum)?;
-        let mut attempts = trace.total();
-        let may_lack_its_start = trace.may_lack_its_start() || attempts.proved + attempts.unproved < least_trips;
-        let Evidence { mut terms, days, circuits, left_out, rests_on } = trace.evidence;
+        let mut trace = self.take(client, item, first_day, age).await.ok_or(Unavailable::NoQuorum)?;
+        trace.expect(sessions_seen);
+        let (attempts, rests_on, since) = (trace.total(), trace.grounds().anchors, trace.since);
+        let Evidence { mut terms, days, circuits, left_out, .. } = trace.evidence;
         if !terms.iter().all(|(story, _)| scope.matcher().takes_story(story.as_deref())) {
             return Ok(Err(Refusal::NotYours));
         }
-        // Its records may all be in a shard or an archive that is down, which must not pass for their absence.
-        if terms.is_empty() && attempts.is_unanswered && attempts.lost > 0 {
-            return Err(Unavailable::NoQuorum);
-        }
         let Some(((story, policy), (first_day, last_day))) = terms.pop().zip(days) else { return Ok(Ok(None)) };
-        // What was Proved under other terms says nothing of these.
-        attempts.is_partial |= !terms.is_empty();
-        let mut word = Word {
+        let word = Word {
             sender: client,
             given_on: log.calendar.today().await?,
             sender_name: self.directory.look_up(client).await.or(Err(Unavailable::CatchingUp))?.map(|it| it.name),
@@ -73,14 +68,13 @@ impl Census {
             story,
             first_day,
             last_day,
-            content_proved: attempts.content().is_proved() && !may_lack_its_start,
             policy,
+            since,
             attempts,
             circuits,
             left_out,
-            rests_on: (!may_lack_its_start).then_some(rests_on),
+            rests_on,
         };
-        (word.content_proved, word.rests_on) = (word.content().is_proved(), word.anchors().cloned());
         spawn_blocking(move || Ok(Some(word.sign(&log.signing_key)))).await.or(Err(Unavailable::CatchingUp))
     }
 }

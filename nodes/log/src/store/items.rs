@@ -1,7 +1,7 @@
 //! The file `items`, which has a row for each session that names an item, in each segment that has records of it.
 //!
 //! It spares a question about an item every other segment. It is never pruned, since a pruned attempt would then pass for
-//! none. A row tells nothing to whoever lacks the item's tag, which takes both the item and its sender's secret key.
+//! none. A row tells nothing to whoever lacks the item's tag.
 
 use std::io;
 
@@ -24,20 +24,10 @@ pub fn reads(files: &Files) -> Vec<u64> {
 
 /// The item's sessions in one read, each with the first leaf of a segment.
 pub fn find(files: &Files, mark: ItemMark, offset: u64) -> io::Result<Vec<(u64, SessionId)>> {
-    rows(files, offset, |(of, session), segment| (of == mark).then_some((segment, session)))
-}
-
-/// Every attempt in one read.
-pub fn attempts(files: &Files, offset: u64) -> io::Result<Vec<Attempt>> {
-    rows(files, offset, |attempt, _| Some(attempt))
-}
-
-fn rows<T>(files: &Files, offset: u64, take: impl Fn(Attempt, u64) -> Option<T>) -> io::Result<Vec<T>> {
     let bytes = files.read(FILE, offset, READ_BYTES.min(files.len(FILE).saturating_sub(offset)) as usize)?;
     let parse = |row: &[u8; ROW_BYTES]| {
-        let (mark, rest) = row.split_first_chunk()?;
-        let (session, segment) = rest.split_first_chunk()?;
-        take((ItemMark(*mark), SessionId(*session)), u64::from_le_bytes(*segment.first_chunk()?))
+        let (session, segment) = row.strip_prefix(&mark.0)?.split_first_chunk()?;
+        Some((u64::from_le_bytes(*segment.first_chunk()?), SessionId(*session)))
     };
     Ok(bytes.as_chunks().0.iter().filter_map(parse).collect())
 }

@@ -135,10 +135,8 @@ impl Gathered {
     /// The anchor itself, and those from which any of these snapshots has its disc proved.
     pub fn behind(&self, anchor: &Anchor) -> impl Iterator<Item = KeyStart> {
         let entries = self.snapshots.anchors.iter().filter_map(|anchors| anchors.get(&anchor.key));
-        let roots = entries.filter(|entry| Anchor::of(entry) == Some(*anchor)).filter_map(|entry| entry.root());
-        let others =
-            roots.flat_map(|root| root.timers.iter().copied().map(KeyStart).chain([KeyStart::of(&root.anchor)]));
-        others.chain([KeyStart::of(&anchor.key)])
+        let own = entries.filter(|entry| Anchor::of(entry) == Some(*anchor));
+        own.flat_map(KeyStart::behind).chain([KeyStart::of(&anchor.key)])
     }
 }
 

@@ -1,6 +1,5 @@
 //! An endpoint's way into the log.
 
-mod asking;
 mod bookmarks;
 mod lines;
 #[cfg(test)]
@@ -23,7 +22,6 @@ use tokio::time::{Instant, sleep};
 
 use self::lines::Lines;
 pub use self::lines::SHARD_SILENCE;
-use crate::attempts::Census;
 use crate::batch::{Batcher, Pace};
 use crate::calls::Submit;
 
@@ -48,8 +46,6 @@ pub struct Submitter {
     lines: Arc<Lines>,
     queues: Arc<Mutex<HashMap<Lane, Arc<Queue>>>>,
     last_trial: Arc<tokio::sync::Mutex<Option<Tried>>>,
-    askers: Arc<asking::Askers>,
-    census: Census,
 }
 
 /// The shard that runs should go to, and whether they are openings. Those wait for the witnesses, and no claim may.
@@ -74,17 +70,8 @@ struct Waiting {
 
 impl Submitter {
     pub fn new(node: Node, directory: Follower, witnesses: Witnesses) -> Self {
-        let census = Census::new(node.clone(), directory.clone(), witnesses.clone());
         let (instance, lines) = (node.peer().key, Arc::new(Lines::new(node, directory.clone(), witnesses)));
-        Self {
-            instance,
-            directory,
-            lines,
-            queues: Arc::default(),
-            last_trial: Arc::default(),
-            askers: Arc::default(),
-            census,
-        }
+        Self { instance, directory, lines, queues: Arc::default(), last_trial: Arc::default() }
     }
 
     /// Keeps its bookmarks in an endpoint's home, and shows them to the shards, both unasked and before every audit.

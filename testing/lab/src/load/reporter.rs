@@ -47,7 +47,7 @@ impl Reporter {
             stop_after: None,
             story: None,
             item: None,
-            last_attempt: None,
+            first_day: Default::default(),
             purpose: Default::default(),
             start_anywhere: false,
             local_ip: Some(Private(self.address.into())),
@@ -79,7 +79,7 @@ pub(super) fn news(event: Event) -> Option<What> {
         Event::Saved { id, verdict, tag } => What::Saved { id, verdict, restarted: tag.is_none() },
         Event::Ready(_) | Event::Blocked(_) => What::Settled,
         Event::Replied { tag, .. } => What::Replied { tag, intact: false },
-        Event::Bell { .. } | Event::Attempts(_) | Event::Forecast(_) | Event::Flow(_) | Event::Closed => {
+        Event::Bell { .. } | Event::Findings(..) | Event::Forecast(_) | Event::Flow(_) | Event::Closed => {
             return None;
         }
     })

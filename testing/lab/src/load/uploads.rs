@@ -52,7 +52,8 @@ impl Uploads {
         (Offer::message(tag, echo::SERVICE, request), What::Offered { tag, cargo })
     }
 
-    /// `None` if it is nothing to the judge. As in an upload, a piece gets the client's own verdict on its first attempt.
+    /// `None` if it is nothing to the judge. A piece gets the client's own verdict on its first attempt, which
+    /// frees every key that the log's would.
     pub fn news(&mut self, reporter: &Reporter, event: Event) -> Option<What> {
         match &event {
             Event::Replied { tag, reply: Reply::Body(body) } => {

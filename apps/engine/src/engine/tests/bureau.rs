@@ -126,9 +126,7 @@ impl Bureau {
             }
             Request::Stream { id, .. } if self.streams.contains(&id) => Reply::Done,
             Request::Stream { .. } => Reply::Failed(Failure::StreamGone),
-            Request::Masthead { .. } | Request::Disowned { .. } | Request::Attempts { .. } | Request::Bureaus => {
-                Reply::Failed(Failure::NoDirectory)
-            }
+            Request::Masthead { .. } | Request::Bureaus => Reply::Failed(Failure::NoDirectory),
         })
     }
 

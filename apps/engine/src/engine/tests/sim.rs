@@ -192,7 +192,7 @@ impl Sim {
             stop_after: None,
             story: None,
             item: None,
-            last_attempt: None,
+            first_day: Default::default(),
             purpose: Default::default(),
             local_ip: Some(address(CLIENT).ip().into()),
         };

@@ -126,7 +126,7 @@ fn a_write_does_not_wait_for_ever_for_a_store_that_hangs() {
     site.disks[1].set(Mode::Full);
     site.disks[2].set(Mode::Hung);
     let wait = Wait::WRITING.beating(Duration::from_millis(50));
-    assert!(site.inbox.by_majority(wait, |_, member| member.medium.try_writing()).is_err());
+    assert!(site.inbox.start(site.inbox.all(), wait, |_, member| member.medium.try_writing()).majority().is_err());
     site.disks[2].set(Mode::Up);
 }
 

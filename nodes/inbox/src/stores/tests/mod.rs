@@ -1,6 +1,5 @@
 //! An inbox's stores, with no network, and with each chore done when a test says so.
 
-mod attempts;
 mod disk;
 mod faults;
 mod pieces;

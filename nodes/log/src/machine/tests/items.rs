@@ -23,7 +23,6 @@ fn attempt(log: &mut Log, client: u8, item: ItemTag, day: u16) {
 fn attempts(log: &Log, client: u8, item: ItemTag) -> Attempts {
     let (mark, mut trace) = (ItemMark::new(&PublicKey([client; 32]), item), Trace::default());
     for (segment, session) in items::find(&log.files, mark, 0).unwrap() {
-        assert!(trace.admits(session));
         trace.follow(&log.view(Arc::default()), segment, [session].into()).unwrap();
     }
     trace.total()

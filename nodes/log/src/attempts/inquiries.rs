@@ -1,0 +1,73 @@
+//! Telling a client what became of her attempts at an item.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use alibi_base::PublicKey;
+use alibi_records::receipts::{Attempts, Day, ItemTag, SessionId};
+use alibi_records::word::Grounds;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+
+use super::Census;
+
+/// So many of her files get their verdicts side by side.
+const MOST_QUESTIONS: usize = 16;
+
+/// An endpoint's way to the log's word on its clients' items.
+pub struct Inquiries {
+    census: Census,
+    askers: Askers,
+}
+
+/// The items about which each client has a question under way.
+#[derive(Default)]
+struct Askers(Mutex<HashMap<(PublicKey, ItemTag), Weak<()>>>);
+
+impl Askers {
+    /// A place for as long as it is kept, unless the item has one, or she has too many.
+    fn admit(&self, client: PublicKey, item: ItemTag) -> Option<Arc<()>> {
+        let (mut askers, place) = (self.0.lock(), Arc::new(()));
+        askers.retain(|_, place| place.strong_count() > 0);
+        let hers = askers.keys().filter(|(asker, _)| *asker == client).count();
+        (hers < MOST_QUESTIONS && !askers.contains_key(&(client, item))).then_some(())?;
+        askers.insert((client, item), Arc::downgrade(&place));
+        Some(place)
+    }
+}
+
+impl Inquiries {
+    pub fn new(census: Census) -> Self {
+        Self { census, askers: Askers::default() }
+    }
+
+    /// The counts leave out the session that is `running`. `None` if she must ask again.
+    pub async fn attempts(
+        &self,
+        client: PublicKey,
+        item: ItemTag,
+        first_day: Day,
+        running: Option<SessionId>,
+    ) -> Option<(Attempts, Grounds)> {
+        let _place = self.askers.admit(client, item)?;
+        let mut trace = self.census.take(client, item, first_day, Duration::ZERO).await?;
+        running.into_iter().for_each(|session| trace.leave_out(session));
+        Some((trace.total(), trace.grounds()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_client_has_one_question_for_each_of_a_few_items_and_keeps_out_no_other() {
+        let (askers, [one, other]) = (Askers::default(), [1, 2].map(|byte| PublicKey([byte; 32])));
+        let admit = |client, item| askers.admit(client, ItemTag([item; 16]));
+        let place = admit(one, 0);
+        assert!(place.is_some() && admit(one, 0).is_none() && admit(other, 0).is_some());
+        drop(place);
+        let places = Vec::from_iter((0..100).filter_map(|item| admit(one, item)));
+        assert!(places.len() == MOST_QUESTIONS && admit(other, 0).is_some());
+    }
+}
