@@ -13,17 +13,25 @@ use crate::{LISTINGS, SEND_FILM, STORED, STORED_IP, is_replica, read, start_inbo
 #[test]
 fn all_that_a_release_stored_opens_whole() {
     let _alone = take_stored_ip();
-    ["directory-", "endpoint-"].into_iter().for_each(an_audit_reports_what_a_shard_lost_before_it_had_witnesses);
-    let archives: Vec<_> = fs::read_dir(STORED).unwrap().map(|entry| entry.unwrap().path()).collect();
-    assert!(!archives.is_empty());
-    for archive in archives {
+    // While mending one release's data, name it in `ALIBI_STORED`.
+    let only = std::env::var("ALIBI_STORED").unwrap_or_default();
+    let names = fs::read_dir(STORED).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    let releases = names.filter_map(|name| Some(name.strip_prefix("alibi-")?.strip_suffix(".tar.gz")?.to_owned()));
+    let releases = BTreeSet::from_iter(releases.filter(|release| release.starts_with(&only)));
+    assert!(!releases.is_empty());
+    if releases.contains("0.6.0") {
+        ["directory-", "endpoint-"].into_iter().for_each(an_audit_reports_what_a_shard_lost_before_it_had_witnesses);
+    }
+    for release in releases.into_iter().rev() {
+        println!("opening {release}");
+        let archive = format!("{STORED}/alibi-{release}.tar.gz");
         let mut network = Network::empty(STORED_IP, THIS_BUILD.into());
         // So that the boot which stored it is like any other.
         network.environment = Box::new(|_| vec![(alibi_survey::REBOOTS_VARIABLE, "1".into())]);
         let unpacked = Command::new("tar").arg("-xmzf").arg(archive).current_dir(network.path(".")).status();
         assert!(unpacked.unwrap().success());
         exports_verify(&network);
-        nodes_start(&mut network);
+        nodes_start(&mut network, &release);
         // Since 0.4, a segment has its snapshots from the start, and stays open through an upgrade.
         if !has_file(&network, "backup", "0.heads") {
             the_old_segment_gets_an_index(&network);
@@ -45,7 +53,7 @@ fn all_that_a_release_stored_opens_whole() {
         if network.path("cy").exists() {
             items_and_replies_arrive(&network);
         }
-        the_backup_is_encrypted_as_it_goes_on(&network);
+        the_backup_is_encrypted_as_it_goes_on(&network, &release);
         the_backup_restores(&mut network);
     }
 }
@@ -130,7 +138,7 @@ fn old_contacts_are_used_only_if_she_agrees(network: &Network) {
     network.run(&["doctor", "--home", "bo", "--via-landmark"]).ok();
 }
 
-fn nodes_start(network: &mut Network) {
+fn nodes_start(network: &mut Network, release: &str) {
     let is_before_0_7 = !read(network, "alibi-network/network.toml").contains("[witnesses]");
     if is_before_0_7 {
         network.run(&["admin", "add-witnesses"]).ok();
@@ -158,7 +166,7 @@ fn nodes_start(network: &mut Network) {
     assert!(network.run(&["relay", "status", "--home", "volunteer-0", "--wait", "50"]).ok().contains("of 500 GB"));
     if is_before_0_7 {
         listings_are_as_stored(network);
-    } else {
+    } else if release < "0.8" {
         // Release 0.7 named no machine, so its word does not outlast a reboot.
         let members = network.run(&["admin", "members"]).ok();
         assert!(!members.contains("steady"), "{members}");
@@ -263,12 +271,15 @@ fn items_and_replies_arrive(network: &Network) {
     assert!(fs::read_dir(network.path("new-inbox/files")).unwrap().count() > 0);
 }
 
-fn the_backup_is_encrypted_as_it_goes_on(network: &Network) {
+fn the_backup_is_encrypted_as_it_goes_on(network: &Network, release: &str) {
     let code_of = |words: &[&str]| {
         Command::new(words[0]).args(&words[1..]).current_dir(network.path(".")).status().unwrap().code()
     };
     let search = ["grep", "-rq", "harbour", "nightly/log-0"];
-    assert_eq!([code_of(&["cp", "-r", "backup", "nightly"]), code_of(&search)], [Some(0); 2]);
+    assert_eq!(
+        [code_of(&["cp", "-r", "backup", "nightly"]), code_of(&search)],
+        [Some(0), Some((release >= "0.8").into())]
+    );
     network.run(&["admin", "backup", "nightly"]).ok();
     assert_eq!(code_of(&search), Some(1), "the backup shows her story");
 }
