@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::{Home, Identity, codec};
+use alibi_base::{Home, Identity, wire};
 use alibi_directory::marks::{Account, Mark};
 use alibi_directory::{Marker, StoresFound};
 use alibi_inbox::Name;
@@ -131,7 +131,7 @@ impl Stored {
             }
             frame.resize(4 + length as usize, 0);
             inbox.read_exact(&mut frame[4..]).await?;
-            if let Ok(Answer::Stored(path)) = codec::decode(&frame[4..]) {
+            if let Ok(Answer::Stored(path)) = wire::read(&frame[4..]) {
                 self.note(vec![Name::at(&path).ok_or(ErrorKind::InvalidData)?]).await?;
             }
             sender.write_all(&frame).await?;

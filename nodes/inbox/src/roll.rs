@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
 
-use alibi_base::{Hash, codec, files};
+use alibi_base::{Hash, files, wire};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -179,7 +179,7 @@ async fn ask(mut inbox: TcpStream, first: &str, names: &BTreeSet<Name>) -> io::R
     inbox.write_all(&[MARK, first.as_bytes(), lines.as_bytes(), b"\n"].concat()).await?;
     let mut answer = Vec::new();
     inbox.take(MAX_ANSWER_BYTES).read_to_end(&mut answer).await?;
-    answer.strip_prefix(MARK).and_then(|it| codec::decode(it).ok()).ok_or_else(|| ErrorKind::InvalidData.into())
+    answer.strip_prefix(MARK).and_then(|it| wire::read(it).ok()).ok_or_else(|| ErrorKind::InvalidData.into())
 }
 
 /// Answers the call that follows the mark, from a look at the stores that begins now.
@@ -202,7 +202,7 @@ pub(crate) async fn answer(inbox: Stores, call: impl AsyncRead + Unpin) -> io::R
             spawn_blocking(move || inbox.give_up(&survey, given_up)).await??;
             missing.extend(losses.into_values().take(MOST_LOST - missing.len()));
             let adoptions = uncalled.into_iter().take(MOST_LOST).cloned().collect();
-            return Ok([MARK, &codec::encode(&Attendance { stores, missing, adoptions })].concat());
+            return Ok([MARK, &wire::write(&Attendance { stores, missing, adoptions })].concat());
         }
         if line == ALL {
             uncalled = survey.items().collect();
@@ -241,7 +241,7 @@ mod tests {
                 *call.choose_mut(&mut rng).unwrap() = *b"\n/.\0\xff a".choose(&mut rng).unwrap();
             }
             let Ok(answer) = answer(stores.clone(), &call[..]).await else { continue };
-            for name in codec::decode::<Attendance>(&answer[MARK.len()..]).unwrap().missing {
+            for name in wire::read::<Attendance>(&answer[MARK.len()..]).unwrap().missing {
                 let name = name.to_string();
                 assert!(String::from_utf8_lossy(&call).contains(&name) && !name.contains("/."), "{name:?}");
             }
