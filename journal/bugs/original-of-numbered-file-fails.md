@@ -13,3 +13,5 @@ Taking `IMG (2).jpg` for a namesake of `IMG.jpg` was tried and undone: the indep
 **Tests.** `a_file_that_was_overwritten_by_one_with_a_like_name_does_not_pass`, and `each_of_two_posted_files_with_one_name_passes_under_it_and_one_with_a_like_name_does_not`.
 
 **Cost.** The second file's path is not what 0.7.0 gave it. No format changed, and `send-file` names files as before.
+
+**Later.** [The guessing was removed](../no-guessing.md), and `--as` names the file where there is doubt.

@@ -16,3 +16,5 @@
 These stay open, as `known_issue_post_refuses_a_pipe_that_is_slow_to_begin` and `known_issue_post_refuses_a_pipe_behind_a_wrapper`.
 
 **Options.** Refusing every pipe that has bytes breaks `ls | while read f; do alibi post "$f"; done`. Reading it as the message would send the rest of that list. Waiting for its end hangs under a program that keeps it open.
+
+**Later.** [The guessing was removed](../no-guessing.md), and loops now say that their input is not meant.

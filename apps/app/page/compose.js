@@ -1,7 +1,7 @@
 // Writing an item, adding files, and posting it.
 
-import { Unanswered, byId, call, chip, count, el, isAsPicked, keepDrafts, size } from "../../web/page/web.js";
-import { hasPolicy, policy, settled, unadded } from "./countries.js";
+import { Unanswered, byId, call, chip, count, el, isAsPicked, isReadable, keepDrafts, size } from "../../web/page/web.js";
+import { hasPolicy, inWords, policy, settled, unadded } from "./countries.js";
 import { attempt, onSubmit, redraw } from "./view.js";
 
 /** @typedef {{path: string, file: File, again?: () => Promise<File>}} Found */
@@ -20,6 +20,11 @@ const [zone, sealing] = [byId("drop", HTMLElement), byId("sealing", HTMLProgress
 const attached = new Set();
 /** @type {Set<string>} The folders that she has been told seem empty, since she last posted. */
 const doubted = new Set();
+/** @type {import("./view.js").Posted | null} An item that she is writing again, whose files go too. */
+let earlier = null;
+/** @type {{ticket: number, draft: string} | null} A try at posting, until the program has said what became of it. */
+let unsure = null;
+let hasPosted = false;
 
 /** @param {import("./view.js").View} view @param {import("./view.js").Stored} home */
 export function showCompose(view, home) {
@@ -28,15 +33,21 @@ export function showCompose(view, home) {
   sealing.value = view.sealed_bytes;
 }
 
-/** Puts the words of an item that cannot go back in the form. @param {import("./view.js").Posted} item */
+/** Puts an item that cannot go back in the form, with its files. @param {import("./view.js").Posted} item */
 export async function writeAgain(item) {
-  if (message.value && !confirm("Replace what you are writing?")) return;
-  [story.value, message.value] = [item.story, await call(`items/${item.id}/message`)];
-  showDraft();
+  const words = await call(`items/${item.id}/message`);
+  if (message.disabled) throw new Error("first let the item that you are posting be sealed");
+  if ((message.value || earlier) && !confirm("Replace what you are writing?")) return;
+  const isWeaker = item.policy.never.some((code) => !policy().never.includes(code)) || ![policy().more, ""].includes(item.policy.more);
+  if (isWeaker && !confirm(`That item was ${inWords(item.policy)}. The new one will avoid only what you choose on this page.`)) return;
+  [story.value, message.value, earlier] = [item.story, words, item.files ? item : null];
+  draw();
   story.focus();
 }
 
-export const hasDraft = () => message.value !== "" || attached.size > 0;
+/** Whether what she is writing needs this item's files. @param {string} id */
+export const drawsOn = (id) => earlier?.id === id;
+export const hasDraft = () => message.value !== "" || attached.size > 0 || earlier !== null;
 /** Whether any of her tabs has one. Each that has holds a lock. */
 export const anyHasDraft = async () => hasDraft() || Boolean((await navigator.locks.query()).held?.length);
 
@@ -55,16 +66,24 @@ function showDraft() {
 /** @param {Found[]} files */
 const bytesOf = (files) => files.reduce((sum, { file }) => sum + file.size, 0);
 
-function draw() {
-  const chips = [...attached].map((files) => {
+/** Each thing that goes with the message, and what takes it off. @returns {[string, () => unknown][]} */
+function enclosures() {
+  /** @type {[string, () => unknown][]} */
+  const all = [...attached].map((files) => {
     const [name, inner] = files[0].path.split("/");
-    return chip([name, inner && count(files.length, "file"), size(bytesOf(files))].filter(Boolean).join(" · "), () => {
-      attached.delete(files);
-      draw();
-    });
+    return [[name, inner && count(files.length, "file"), size(bytesOf(files))].filter(Boolean).join(" · "), () => attached.delete(files)];
   });
+  if (earlier) all.push([`From your earlier item · ${count(earlier.files, "file")} · ${size(earlier.files_bytes)}`, () => (earlier = null)]);
+  return all;
+}
+
+function draw() {
+  const chips = enclosures().map(([name, remove]) => chip(name, () => {
+    remove();
+    draw();
+  }));
   byId("attached", HTMLElement).replaceChildren(...chips);
-  byId("metadata", HTMLElement).hidden = !attached.size;
+  byId("metadata", HTMLElement).hidden = !chips.length;
   showDraft();
 }
 
@@ -147,30 +166,57 @@ async function sendParts(ticket, body) {
   await Promise.all(Array.from({ length: PARTS_AT_ONCE }, sendSome));
 }
 
+/** @param {string} path */
+const changed = (path) => new Error(`nothing was posted: “${path}” has changed or cannot be read. Remove it, and add it again`);
+
+/** Ends a try whose answer was lost, and gives whether it was posted. @param {number} ticket */
+async function settle(ticket) {
+  const item = await call("withdraw", ticket).catch((cause) => {
+    throw new Error(`${cause.message}, so it may have been posted. Press Post again: it goes only once`);
+  });
+  unsure = null;
+  return item !== null;
+}
+
+/** @param {object} letter @param {Found[]} files @param {string} draft */
+async function seal(letter, files, draft) {
+  // The browser reads the files as it sends them.
+  const body = new Blob(files.map(({ file }) => file));
+  const ticket = await call("begin", letter);
+  Object.assign(sealing, { hidden: false, max: body.size, value: 0 });
+  unsure = { ticket, draft };
+  try {
+    // A part that the program refused leaves the cause to `post`.
+    await sendParts(ticket, body).catch((cause) => cause instanceof Unanswered && Promise.reject(cause));
+    await call("post", ticket);
+    unsure = null;
+  } catch (cause) {
+    if (await settle(ticket)) return;
+    if (!(cause instanceof Unanswered)) throw cause;
+    for (const { path, file } of files) if (!(await isReadable(file))) throw changed(path);
+    throw new Error(`nothing was posted: ${cause.message}. Press Post again`);
+  } finally {
+    sealing.hidden = true;
+  }
+}
+
 async function post() {
+  if (hasPosted && !hasDraft()) return message.focus();
   const shown = policy().never;
   await settled();
   if (unadded()) throw new Error(`nothing was posted: “${unadded()}” is not among your countries. Add it from the list, or clear it`);
   if (!hasPolicy()) throw new Error("first choose the countries to avoid");
   const files = [...attached].flat();
-  for (const { path, file, again } of files) {
-    if (!(await isAsPicked(file, again))) throw new Error(`nothing was posted: “${path}” has changed or cannot be read. Add it again`);
-  }
   const listed = [...attached].map((some) => some.map(({ path, file }) => [path, file.size]));
-  const letter = { story: story.value.trim(), message: message.value, never: [...shown, ...policy().never], files: listed };
-  // The browser reads the files as it sends them.
-  const body = new Blob(files.map(({ file }) => file));
-  const ticket = await call("begin", letter);
-  Object.assign(sealing, { hidden: false, max: body.size, value: 0 });
-  try {
-    const failure = await sendParts(ticket, body).catch((cause) => cause);
-    await call("post", ticket).catch((cause) => {
-      throw failure instanceof Unanswered ? new Error("nothing was posted: a file has changed or cannot be read. Add it again") : cause;
-    });
-  } finally {
-    sealing.hidden = true;
+  const letter = { story: story.value.trim(), message: message.value, never: [...shown, ...policy().never], files: listed, earlier: earlier?.id };
+  const [draft, last] = [JSON.stringify([letter, files.map(({ file }) => file.lastModified)]), unsure];
+  if (last && (await settle(last.ticket))) {
+    if (last.draft !== draft) throw new Error("your last try was posted, as it was before your changes. Press Post to send this as another item");
+  } else {
+    for (const { path, file, again } of files) if (!(await isAsPicked(file, again))) throw changed(path);
+    await seal(letter, files, draft);
   }
-  message.value = "";
+  [message.value, earlier, hasPosted] = ["", null, true];
   attached.clear();
   doubted.clear();
   draw();
@@ -200,4 +246,10 @@ story.onkeydown = (/** @type {KeyboardEvent} */ event) => {
   message.focus();
 };
 onSubmit(form, post);
-keepDrafts(() => (message.checkVisibility() ? [{ title: "What you were writing", message: message.value, files: [], mayHaveGone: false }] : []));
+form.onreset = () => {
+  earlier = null;
+  attached.clear();
+};
+keepDrafts(() => (message.checkVisibility()
+  ? [{ title: "What you were writing", message: message.value, files: enclosures().map(([name]) => name), mayHaveGone: unsure !== null }]
+  : []));

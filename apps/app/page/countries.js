@@ -10,6 +10,8 @@ const MOST_NAMED = 6;
 /** Clicks that come sooner than this after another share its forecast. */
 const SETTLE_MS = 300;
 const RETRY_MS = 15_000;
+/** A forecast is asked again after this long, since the network may have changed or gone. */
+const RENEW_MS = 30_000;
 
 /** @type {Record<string, string>[]} */
 const [names, outlines] = await Promise.all([call("countries"), call("app/page/map.json")]);
@@ -27,7 +29,12 @@ const changed = new Map();
 let saving = null;
 /** @type {Promise<unknown>} */
 let reading = Promise.resolve();
-let [isAsking, isOutdated, retry, forecastFor] = [false, false, 0, ""];
+/** @type {Promise<unknown>} One question is asked at a time. */
+let asking = Promise.resolve();
+/** The number of the only question whose answer may be shown, and what it is about. */
+let [question, forecastFor] = [0, ""];
+/** Whether the town in the form is other than the saved one; an item finds no network; a hidden tab has stopped asking. */
+let [isTownUnsaved, isOffline, hasLapsed] = [false, false, false];
 
 /** Her policy, for new items and for replies. */
 export const policy = () => ({ never: [...new Set([...saved.never, ...changed.keys()])].filter((code) => changed.get(code) !== false).sort(), more: saved.more });
@@ -54,8 +61,9 @@ export function inWords({ never, more }) {
 
 /** @param {import("./view.js").Stored} home */
 export function showCountries(home) {
+  if (isOffline !== (isOffline = home.items.some((item) => item.is_offline))) forecast();
   if (JSON.stringify([home.policy, home.town]) === JSON.stringify([saved, savedTown]) && savedTown !== undefined) return;
-  if (home.town !== savedTown) town.value = home.town ?? "";
+  if (home.town !== savedTown) [town.value, isTownUnsaved] = [home.town ?? "", false];
   [saved, savedTown] = [home.policy, home.town];
   draw();
 }
@@ -90,22 +98,34 @@ function draw() {
   if (forecastFor !== (forecastFor = JSON.stringify([policy(), savedTown]))) forecast();
 }
 
-/** Asks one question at a time, and shows only the answer to the latest. */
-async function forecast() {
-  const show = (/** @type {HTMLElement[]} */ ...parts) => byId("forecast", HTMLElement).replaceChildren(...parts);
-  clearTimeout(retry);
-  isOutdated = true;
-  if (!hasPolicy()) return show();
-  if (!savedTown) return show(notice("", "Give your town to see whether this can be proved. The network is told only roughly where it is."));
-  show(notice("", "Asking what can be proved…"));
-  if (isAsking) return;
-  isAsking = true;
-  await new Promise((over) => setTimeout(over, SETTLE_MS));
-  isOutdated = false;
-  const parts = await call("forecast", { never: policy().never, link: link.value }).then(told, (cause) => unanswered(sentence(cause)));
-  isAsking = false;
+/** The same words stay as they are, with what she has opened in them. @param {...HTMLElement} parts */
+function show(...parts) {
+  const shown = byId("forecast", HTMLElement);
+  if (shown.textContent !== parts.map((part) => part.textContent).join("")) shown.replaceChildren(...parts);
+}
+
+/** Withdraws the forecast, and asks for a new one if it can. */
+function forecast() {
   // The page is emptied when the program stops.
-  if (link.isConnected) isOutdated ? forecast() : show(...parts);
+  if (!link.isConnected) return;
+  [question, hasLapsed] = [question + 1, false];
+  if (!hasPolicy()) return show();
+  if (!savedTown || isTownUnsaved) return show(notice("", "Give your town to see whether this can be proved. The network is told only roughly where it is."));
+  show(notice("", "Asking what can be proved…"));
+  setTimeout(ask, SETTLE_MS, question);
+}
+
+/** @param {number} number */
+function ask(number) {
+  const isWanted = () => number === question && link.isConnected;
+  const renew = () => isWanted() && ((hasLapsed = document.hidden) ? show() : ask(number));
+  asking = asking.then(async () => {
+    if (!isWanted()) return;
+    const parts = await call("forecast", { never: policy().never, link: link.value }).then(told, (cause) => [notice("unanswered", sentence(cause))]);
+    if (!isWanted()) return;
+    show(...parts);
+    setTimeout(renew, parts[0].matches(".unanswered") ? RETRY_MS : RENEW_MS);
+  });
 }
 
 /**
@@ -116,15 +136,9 @@ function notice(tone, words) {
   return el("p", { className: `notice ${tone}` }, words);
 }
 
-/** @param {string} words */
-function unanswered(words) {
-  retry = setTimeout(() => link.isConnected && forecast(), RETRY_MS);
-  return [notice("unanswered", words)];
-}
-
 /** @param {Forecast | null} answer */
 function told(answer) {
-  if (!answer) return unanswered("The network does not answer, so there is no forecast. You can still post.");
+  if (!answer) return [notice("unanswered", "The network does not answer, so there is no forecast. You can still post.")];
   const [best] = answer.bureaus;
   if (best && best.spare_us !== null) {
     return [notice("good", `This should be provable to the bureau ${best.name}, with ${(best.spare_us / 1000).toFixed(1)} ms to spare.`)];
@@ -149,8 +163,21 @@ byId("names", HTMLElement).append(...Object.values(names).sort().map((value) => 
 // A name that she is still typing may go on, as Niger does to Nigeria.
 typed.oninput = (/** @type {Event} */ event) => (event instanceof InputEvent && event.inputType !== "insertReplacementText") || addTyped();
 typed.onchange = addTyped;
-link.onchange = forecast;
+link.onchange = window.onoffline = forecast;
+document.onvisibilitychange = () => hasLapsed && forecast();
+town.oninput = () => {
+  isTownUnsaved = true;
+  forecast();
+};
+// A browser tells of no change if she has typed the same again.
+town.onblur = () => isTownUnsaved && !town.disabled && where.requestSubmit();
 town.onchange = () => where.requestSubmit();
-onSubmit(where, () => call("town", town.value));
+onSubmit(where, async () => {
+  isTownUnsaved = true;
+  forecast();
+  await call("town", town.value);
+  isTownUnsaved = false;
+  forecast();
+});
 byId("zoom-in", HTMLElement).onclick = () => map.magnify(2);
 byId("zoom-out", HTMLElement).onclick = () => map.magnify(0.5);

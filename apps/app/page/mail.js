@@ -1,7 +1,7 @@
 // Her items, and her editors' replies.
 
 import { byId, call, count, el, size, when } from "../../web/page/web.js";
-import { writeAgain } from "./compose.js";
+import { drawsOn, writeAgain } from "./compose.js";
 import { inWords, settled } from "./countries.js";
 import { attempt, onSubmit, redraw, sentence, why } from "./view.js";
 
@@ -23,7 +23,9 @@ export function showMail(view, home) {
   byId("no-items", HTMLElement).hidden = items.length > 0;
   byId("stranded", HTMLElement).hidden = !view.is_stranded;
 
-  redraw(byId("replies", HTMLElement), [...home.replies].reverse(), drawReply);
+  const known = new Map(items.map((item) => [item.id, item]));
+  const replies = home.replies.map((reply) => ({ reply, opening: known.get(reply.item)?.opening, posted_ms: known.get(reply.item)?.posted_ms ?? home.answered_ms[reply.item] }));
+  redraw(byId("replies", HTMLElement), replies.reverse(), drawReply);
   byId("no-replies", HTMLElement).hidden = home.replies.length > 0;
   Object.assign(byId("replies-policy", HTMLElement), {
     hidden: JSON.stringify(home.replies_policy) === JSON.stringify(home.policy),
@@ -31,6 +33,9 @@ export function showMail(view, home) {
   });
   showAsking(view.asking);
 }
+
+/** As an editor's page names it. @param {string} id */
+const short = (id) => `item ${id.slice(0, 6)}`;
 
 /** @type {(tone: string, words: string) => HTMLElement} */
 const badge = (tone, words) => el("span", { className: `badge ${tone}` }, words);
@@ -56,18 +61,19 @@ function drawItem({ item, isFetched, isLeaving, isBehind }) {
   const files = item.files > 0 && `${count(item.files, "file")}, ${size(item.files_bytes)}`;
   const [standing, ...more] = standingOf(item, isFetched, isLeaving);
   const rest = item.has_left ? "A bureau keeps what it has." : "It has never left, so there is no other.";
-  const remove = async () => confirm(`Destroy your copy of this item? ${rest}`) && call("remove", item.id);
+  const needed = () => (drawsOn(item.id) ? " What you are writing needs its files, so post that first." : "");
+  const remove = async () => confirm(`Destroy your copy of this item? ${rest}${needed()}`) && call("remove", item.id);
   return el("li", {},
     el("div", { className: "row" }, el("h3", { className: "grow text" }, item.story), standing),
     item.opening && el("p", { className: "text" }, item.opening),
-    el("p", { className: "quiet" }, [when(item.posted_ms), files, inWords(item.policy)].filter(Boolean).join(" · ")),
+    el("p", { className: "quiet" }, [when(item.posted_ms), short(item.id), files, inWords(item.policy)].filter(Boolean).join(" · ")),
     ...more,
     item.is_unasked && el("p", { className: "notice unasked" }, "Asking whether the bureau still has it has stopped at your limit of Unproved round trips."),
     isBehind && !isLeaving && el("p", { className: "quiet behind" }, "Items go one at a time, and another is being sent."),
     el("div", { className: "row actions" },
       item.state.is === "waiting" && !isLeaving && action("hurry", "Try now", () => call("hurry", null)),
-      item.state.is === "waiting" && !isLeaving && item.opening && action("again", "Write it again", () => writeAgain(item)),
-      (item.state.is === "stopped" || item.is_unasked) && action("resume", "Go on", () => call("resume", null)),
+      item.state.is === "waiting" && !isLeaving && action("again", "Write it again", () => writeAgain(item)),
+      (item.state.is === "stopped" || item.is_unasked) && action("resume", "Go on", () => call("resume", item.id)),
       !isFetched && action("remove", "Remove", remove)));
 }
 
@@ -111,8 +117,8 @@ function showProgress({ editors, bytes, held_bytes, unproved_round_trips, troubl
   outbox.querySelector(".progress")?.replaceChildren([...words, trouble && `waiting: ${trouble}`].filter(Boolean).join(" · "));
 }
 
-/** @param {Reply} reply */
-function drawReply({ id, editor, story, written_ms, message, files }) {
+/** @param {{reply: Reply, opening?: string, posted_ms?: number}} row With what is still known of the item that it answers. */
+function drawReply({ reply: { id, item, editor, story, written_ms, message, files }, opening, posted_ms }) {
   const links = files.map((file, number) =>
     el("p", { className: "row" },
       el("a", { className: "text", href: `replies/${id}/${number}`, download: "" }, file.path.slice("files/".length)),
@@ -122,6 +128,7 @@ function drawReply({ id, editor, story, written_ms, message, files }) {
       el("h3", { className: "text" }, editor),
       el("span", { className: "quiet grow text" }, `on ${story}`),
       el("span", { className: "quiet" }, when(written_ms))),
+    el("p", { className: "quiet answers" }, `Answers your ${short(item)}`, posted_ms ? ` of ${when(posted_ms)}` : "", opening && ": ", opening && el("q", {}, el("bdi", {}, opening))),
     message && el("p", { className: "text words" }, message),
     ...links);
 }

@@ -12,7 +12,8 @@ import { el } from "../../web/page/web.js";
  * @typedef {{id: string, item: string, story: string, editor: string, written_ms: number, message: string,
  *            files: {path: string, size: number}[]}} Reply
  * @typedef {{network: string, key: string, town: string | null, has_passphrase: boolean, policy: Avoided, replies_policy: Avoided,
- *            items: Posted[], fallen: Fallen[], replies: Reply[], unreadable: [string, string][], damaged: string[]}} Stored
+ *            items: Posted[], fallen: Fallen[], replies: Reply[], answered_ms: Record<string, number>,
+ *            unreadable: [string, string][], damaged: string[]}} Stored
  * @typedef {{id: string, editors: string[], bytes: number, held_bytes: number, unproved_round_trips: number,
  *            trouble: string | null}} Sending
  * @typedef {{is_under_way: boolean, has_stopped: boolean, passed_over: string[], answered_ms: number | null, unproved_round_trips: number, trouble: string | null}} Asking

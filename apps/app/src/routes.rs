@@ -55,6 +55,7 @@ pub fn all(door: Arc<Door>) -> Router {
         .route("/begin", post(begin_item).layer(DefaultBodyLimit::max(MAX_LETTER_BYTES)))
         .route("/parts/{ticket}/{number}", post(add_part).layer(DefaultBodyLimit::max(PART_BYTES)))
         .route("/post", post(post_item))
+        .route("/withdraw", post(withdraw_item))
         .route("/items/{id}/message", get(message))
         .route("/remove", post(remove))
         .route("/resume", post(resume))
@@ -166,6 +167,10 @@ async fn post_item(door: State, Json(ticket): Json<u32>) -> Answer<Json<ItemId>>
     Ok(Json(posting::finish(&*door.office()?, ticket).await?))
 }
 
+async fn withdraw_item(door: State, Json(ticket): Json<u32>) -> Answer<Json<Option<ItemId>>> {
+    Ok(Json(posting::withdraw(&*door.office()?, ticket).await))
+}
+
 async fn message(door: State, Path(id): Path<ItemId>) -> Answer<Json<String>> {
     Ok(Json(Outbox::of(&door.office()?.reporter()?).message(id)?))
 }
@@ -174,8 +179,8 @@ async fn remove(door: State, Json(id): Json<ItemId>) -> Answer<()> {
     Ok(door.office()?.change_outbox(move |outbox| outbox.remove(&id.to_string()).map(drop)).await?)
 }
 
-async fn resume(door: State) -> Answer<()> {
-    Ok(door.office()?.change_outbox(|outbox| outbox.resume()).await?)
+async fn resume(door: State, Json(id): Json<ItemId>) -> Answer<()> {
+    Ok(door.office()?.change_outbox(move |outbox| outbox.resume_one(id)).await?)
 }
 
 async fn find_hosts(door: State) -> Answer<()> {

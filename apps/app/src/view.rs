@@ -51,6 +51,8 @@ pub struct Stored {
     pub items: Vec<Posted>,
     pub fallen: Vec<Fallen>,
     replies: Vec<Reply>,
+    /// When she posted each answered item that has left her outbox.
+    answered_ms: BTreeMap<ItemId, u64>,
     /// Items whose entries cannot be read, each with why.
     unreadable: Vec<(ItemId, String)>,
     damaged: Vec<String>,
@@ -149,6 +151,9 @@ impl Stored {
                 Err(why) => damaged.push(format!("{why:#}")),
             }
         }
+        let mut answered_ms = BTreeMap::from_iter(Fetched::of(reporter).times()?);
+        let answered = BTreeSet::from_iter(replies.iter().map(|reply| reply.item));
+        answered_ms.retain(|id, _| answered.contains(id));
         let opening = |id| outbox.message(id).map(shortened).unwrap_or_default();
         let posted = |item: &Item| {
             Posted::of(item, openings.remove(&item.id).unwrap_or_else(|| opening(item.id)), listing.disowned.as_ref())
@@ -163,6 +168,7 @@ impl Stored {
             items: listing.items.iter().map(posted).collect(),
             fallen: Fetched::of(reporter).fallen()?,
             replies,
+            answered_ms,
             unreadable: listing.damaged.iter().map(|why| (why.id, why.to_string())).collect(),
             damaged,
         })

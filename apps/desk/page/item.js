@@ -13,7 +13,7 @@ import { showDraft } from "./reply.js";
  */
 
 const PAGE_FILES = 500;
-const AGAIN = "To get it again, move the item’s folder away and press Check now. That works while a bureau still has the item.";
+const AGAIN = "Once an item’s folder is moved away, the desk fetches it again if a bureau still has it.";
 const copy = byId("copy", HTMLInputElement);
 /** @type {(id: string) => HTMLElement} */
 const part = (id) => byId(id, HTMLElement);

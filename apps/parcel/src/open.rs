@@ -89,6 +89,11 @@ impl<R: Read + Seek> Parcel<R> {
         self.read_body(|path, read| if path == wanted { read(out) } else { read(&mut io::sink()) })
     }
 
+    /// The same, but all are written to `out`, one after another.
+    pub fn write_files(&mut self, out: &mut impl Write) -> Result<(), Unopened> {
+        self.read_body(|_, read| read(out))
+    }
+
     /// Gives `each` every file's path, and a function that it must call to have that file read.
     fn read_body(
         &mut self,

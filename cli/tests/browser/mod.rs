@@ -195,12 +195,12 @@ impl Browser {
         }
     }
 
-    /// From now on, a call to a route that ends so reaches the program, but its answer is lost. `None` ends that.
-    pub fn lose_answers(&mut self, route: Option<&str>) {
+    /// From now on, a call to a route with one of these endings reaches the program, but its answer is lost.
+    pub fn lose_answers(&mut self, endings: &[&str]) {
         self.eval(&format!(
             "window.lost = {}, window.sound ??= window.fetch, window.fetch = (route, how) => sound(route, how)
-                .then((answer) => (lost && route.endsWith(lost) ? Promise.reject(new TypeError('lost')) : answer)), 0",
-            json!(route)
+                .then((answer) => (lost.some((it) => route.endsWith(it)) ? Promise.reject(new TypeError('lost')) : answer)), 0",
+            json!(endings)
         ));
     }
 

@@ -153,6 +153,10 @@ async fn an_audit_names_the_largest_shift_first_and_its_page_ranks_their_receipt
         page.click(&format!("#rows tr:nth-child({row})"));
         page.shows("#facts", &id.to_string());
     }
+    for (verdict, count) in [("Lasting shift", 2), ("Narrow miss", 4), ("Unproved", 4)] {
+        page.fill("[name=verdict]", verdict);
+        assert!(page.text("#totals").starts_with(&format!("0 Proved, {count} Unproved")), "{verdict}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

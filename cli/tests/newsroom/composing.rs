@@ -4,10 +4,11 @@ use std::fs;
 
 use alibi_base::Home;
 use alibi_client::Reporter;
+use alibi_newsroom::mail::{Item, Outbox, State};
 use serde_json::json;
 
-use crate::common::eventually;
 use crate::common::gate::Gate;
+use crate::common::{PLACE, eventually};
 use crate::pages::Page;
 use crate::{Newsroom, STORY, noise};
 
@@ -178,4 +179,150 @@ fn no_dropped_file_goes_under_a_name_that_the_browser_gave_it() {
     let files = crate::files_under(&room.path("edna-items").join(&room.fetch_all("edna")[0]).join("files"));
     assert_eq!(files.len(), 2);
     assert!(files.iter().all(|path| path.ends_with("a.jpg")), "{files:?}");
+}
+
+fn posted(room: &Newsroom) -> Vec<Item> {
+    Outbox::of(&Reporter::open(Home::new(room.path("ana"))).unwrap()).list().unwrap().items
+}
+
+#[test]
+fn a_double_click_removes_one_thing_and_neither_that_nor_a_lost_answer_posts_twice() {
+    let room = Newsroom::start();
+    let mut ana = open(&room);
+    let tab = &mut ana.tab;
+    let chips = |list, count| format!("document.querySelectorAll('#{list} .chip').length === {count}");
+    // Each name is as wide as the next, so the second click meets another cross.
+    tab.eval("for (const all of document.styleSheets) all.insertRule('.chip .text { width: 90px }')");
+    tab.fill("#country", "Fiji, Tonga");
+    tab.until(&chips("chosen", 3));
+    tab.double_click("#chosen button", &chips("chosen", 2));
+    tab.double_click("#map [data-code=MN]", &chips("chosen", 3));
+    assert_eq!(tab.text("#chosen"), "Mongolia×Tonga×Samoa×");
+    for name in ["a", "b"] {
+        fs::write(room.path(name), name).unwrap();
+    }
+    tab.drop_on("#drop", &[&room.path("a"), &room.path("b")]);
+    tab.until(&chips("attached", 2));
+    tab.double_click("#attached button", &chips("attached", 1));
+
+    let is_posted = "document.getElementById('message').value === '' && !document.getElementById('post').disabled";
+    let has_no_error = "document.querySelector('#compose > [role=alert]').textContent === ''";
+    tab.fill("#story", "unedited");
+    tab.fill("#message", "clicked");
+    tab.double_click("#post", is_posted);
+    tab.click("#post");
+    tab.until(is_posted);
+    assert_eq!(tab.eval(has_no_error), true);
+    let [first] = &posted(&room)[..] else { panic!("not one item") };
+    assert_eq!((first.files, json!(first.policy().unwrap().never)), (1, json!(["MN", "TO", "WS"])));
+
+    tab.lose_answers(&["post"]);
+    tab.fill("#message", "lost once");
+    tab.click("#post");
+    tab.until(is_posted);
+    for (words, change) in [("lost for long", None), ("lost and", Some("changed"))] {
+        tab.lose_answers(&["post", "withdraw"]);
+        tab.fill("#message", words);
+        tab.click("#post");
+        tab.shows("#compose > [role=alert]", "may have been posted");
+        tab.lose_answers(&[]);
+        if let Some(other) = change {
+            tab.fill("#message", other);
+            tab.click("#post");
+            tab.shows("#compose > [role=alert]", "was posted, as it was before your changes");
+        }
+        tab.click("#post");
+        tab.until(is_posted);
+    }
+    tab.lose_answers(&["/0"]);
+    tab.fill("#message", "never");
+    tab.drop_on("#drop", &[&room.path("a")]);
+    tab.until(&chips("attached", 1));
+    tab.click("#post");
+    tab.shows("#compose > [role=alert]", "Nothing was posted: Alibi did not answer");
+    let home = Reporter::open(Home::new(room.path("ana"))).unwrap();
+    let messages = Vec::from_iter(posted(&room).iter().map(|item| Outbox::of(&home).message(item.id).unwrap()));
+    assert_eq!(messages, ["clicked", "lost once", "lost for long", "lost and", "changed"]);
+    ana.assert_clean();
+}
+
+#[test]
+fn an_item_that_is_written_again_keeps_its_files_and_each_reply_names_its_item() {
+    let room = Newsroom::start();
+    let files =
+        [("scans/1.pdf", noise(1, 300_000)), ("scans/empty", vec![]), ("note", noise(2, 9)), ("more", noise(3, 9))];
+    fs::create_dir(room.path("scans")).unwrap();
+    files.iter().for_each(|(path, bytes)| fs::write(room.path(path), bytes).unwrap());
+    room.run("post --home ana --story harbor --later --never WS,TO -m sailed scans note").ok();
+    let mut ana = open(&room);
+    let tab = &mut ana.tab;
+    tab.eval(DECLINE);
+    tab.click("#items .again");
+    assert!(tab.until("window.asked").to_string().contains("avoiding Samoa and Tonga"));
+    tab.fill("#country", "Tonga");
+    tab.shows("#chosen", "Tonga");
+    tab.click("#items .again");
+    tab.shows("#attached", "From your earlier item · 3 files");
+    tab.eval(DECLINE);
+    tab.click("#items .remove");
+    assert!(tab.until("window.asked").to_string().contains("needs its files"));
+    tab.drop_on("#drop", &[&room.path("more")]);
+    tab.shows("#attached", "more");
+    tab.fill("#story", STORY);
+    tab.click("#post");
+    tab.shows("#items .standing", "Delivered to paris");
+    let first = room.fetch_all("edna").remove(0);
+    let item = room.path("edna-items").join(&first);
+    assert!(files.iter().all(|(path, bytes)| fs::read(item.join("files").join(path)).unwrap() == *bytes));
+
+    let second = room.seal("--message sank");
+    eventually("her editor has both", || Some(room.fetch_all("edna")).filter(|all| all.len() == 2).ok_or(()));
+    [(&first, "where"), (&second, "when")].iter().for_each(|(item, words)| room.reply(item, words));
+    eventually("she has both replies", || Some(room.replies()).filter(|all| all.len() == 2).ok_or(()));
+    let names_each = |tab: &mut crate::browser::Browser| {
+        for (row, item, words) in [(2, &first, "where"), (1, &second, "when")] {
+            tab.shows(&format!("#replies > :nth-child({row}) .words"), words);
+            tab.shows(&format!("#replies > :nth-child({row}) .answers"), &format!("item {} of ", &item[..6]));
+        }
+    };
+    names_each(tab);
+    tab.shows("#replies > :last-child .answers", "sailed");
+    drop(ana);
+    room.run_until("outbox --home ana", |ran| !ran.out.contains(&first) && !ran.out.contains(&second));
+    names_each(&mut open(&room).tab);
+}
+
+#[test]
+fn go_on_lifts_the_stop_of_one_item() {
+    let room = Newsroom::start();
+    let ids = ["first", "second"].map(|words| room.seal(&format!("--stop-after 1 --message {words}")));
+    for id in &ids {
+        let entry = room.path("ana/outbox").join(id).join("entry.toml");
+        fs::write(&entry, fs::read_to_string(&entry).unwrap().replace("\"waiting\"", "\"stopped\"")).unwrap();
+    }
+    let mut ana = open(&room);
+    ana.tab.until("document.querySelectorAll('#items .resume').length === 2");
+    ana.tab.click("#items > :last-child .resume");
+    // The page's buttons wait until the program has done all that it was asked.
+    ana.tab.shows("#items > :first-child button", "");
+    assert_eq!(posted(&room)[1].state, State::Stopped);
+    eventually("the other goes", || Some(posted(&room).remove(0)).filter(Item::has_left).ok_or(()));
+    assert_eq!(posted(&room)[1].state, State::Stopped);
+}
+
+#[test]
+fn a_forecast_is_withdrawn_for_a_mistyped_town_and_when_the_network_goes() {
+    let mut room = Newsroom::start();
+    let mut ana = open(&room);
+    let tab = &mut ana.tab;
+    tab.eval("{ const wait = setTimeout; window.setTimeout = (work, ms, it) => wait(work, Math.min(ms, 1000), it) }");
+    tab.fill("#town", PLACE);
+    tab.shows("#forecast .good", "should be provable");
+    tab.fill("#town", "Pariss, Frnace");
+    tab.text("#where [role=alert]:not(:empty)");
+    assert!(tab.text("#forecast").starts_with("Give your town"));
+    tab.fill("#town", PLACE);
+    tab.shows("#forecast .good", "should be provable");
+    room.network.names().iter().for_each(|name| room.network.kill(name));
+    tab.text("#forecast .unanswered");
 }

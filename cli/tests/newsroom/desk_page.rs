@@ -172,10 +172,10 @@ fn a_reply_arrives_once_despite_a_lost_answer_a_second_click_or_a_reload() {
     page.fill("#reply", "third");
     send(page);
     page.fill("#reply", "third");
-    page.lose_answers(Some("/reply"));
+    page.lose_answers(&["/reply"]);
     page.click("#send");
     page.shows("#sent.bad", "did not answer");
-    page.lose_answers(None);
+    page.lose_answers(&[]);
     send(page);
     assert_eq!(room.replies(), ["first", "second", "third", "third"]);
 }

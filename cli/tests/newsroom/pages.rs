@@ -199,7 +199,7 @@ fn files_of_many_parts_are_posted_whole_or_not_at_all() {
     tab.shows("#attached", "short");
     fs::remove_file(room.path("gone")).unwrap();
     tab.click("#post");
-    tab.shows("#compose [role=alert]", "Nothing was posted: a file has changed or cannot be read");
+    tab.shows("#compose [role=alert]", "Nothing was posted: “gone” has changed or cannot be read");
     assert!(files_under(&room.path("ana/outbox")).is_empty());
 
     tab.click("#attached [aria-label^='Remove gone']");

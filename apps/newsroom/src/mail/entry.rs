@@ -464,6 +464,11 @@ pub fn contents(folder: &Path, reporter: &Reporter) -> anyhow::Result<Contents> 
     Ok(own_cover(folder, reporter)?.into_cover().contents)
 }
 
+pub fn own_parcel(folder: &Path, reporter: &Reporter) -> anyhow::Result<Parcel<File>> {
+    let (item, own) = (Item::read(folder)?, own_cover(folder, reporter)?);
+    read_sealed(&folder.join(item.label().to_string()), |body| Ok(own.on_body(body, item.body_bytes)))
+}
+
 fn own_cover(folder: &Path, reporter: &Reporter) -> anyhow::Result<Parcel<File>> {
     read_sealed(&folder.join(OWN_COVER), |file| Parcel::open(file, &reporter.identity))
 }

@@ -92,6 +92,11 @@ impl<'a> Fetched<'a> {
         Ok(self.notes()?.iter().filter_map(fallen).collect())
     }
 
+    /// When she posted each.
+    pub fn times(&self) -> anyhow::Result<Vec<(ItemId, u64)>> {
+        Ok(self.notes()?.iter().map(|note| (self.id_of(note), note.posted_ms)).collect())
+    }
+
     /// Asks her usual bureau for the operator's disownings. That names no item, so only her usual policy binds it.
     pub async fn judge(&self, host: &impl Host) -> anyhow::Result<()> {
         let notes = self.notes()?;

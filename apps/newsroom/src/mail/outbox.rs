@@ -1,11 +1,12 @@
 //! The outbox. An item stays in it, sealed, until an editor has it.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use alibi_base::BadInput;
-use alibi_parcel::{Packable, discard, ids_in};
+use alibi_parcel::{Packable, Parcel, discard, ids_in};
 use alibi_protocol::mail::{ItemId, Label, MOST_SOUGHT, Search};
 use alibi_protocol::upload::UploadId;
 use alibi_records::Disowned;
@@ -111,6 +112,13 @@ impl<'a> Outbox<'a> {
         Ok(entry::contents(&self.folder.join(id.to_string()), self.reporter)?.message)
     }
 
+    /// Opened with her own key. It can be read on while the item is sent or removed.
+    pub fn parcel(&self, id: ItemId) -> anyhow::Result<Parcel<File>> {
+        let folder = self.folder.join(id.to_string());
+        anyhow::ensure!(folder.exists(), "it is no longer in your outbox");
+        entry::own_parcel(&folder, self.reporter)
+    }
+
     /// Destroys her copy of the item whose id starts so, or her note of it if an editor has it. A bureau keeps what it has.
     ///
     /// This and the next two block until any program that is sending the item has let go of it.
@@ -126,12 +134,18 @@ impl<'a> Outbox<'a> {
 
     /// Lets the items go on that stopped at her `--stop-after`, and the asking after those that are stored.
     pub fn resume(&self) -> anyhow::Result<()> {
-        self.ids()?.into_iter().try_for_each(|id| self.mark(id, UNASKED, false))?;
-        self.change_all(|item| {
-            if item.state == State::Stopped {
-                item.state = State::Waiting { trouble: None };
-            }
-        })
+        self.ids()?.into_iter().try_for_each(|id| self.resume_one(id))
+    }
+
+    pub fn resume_one(&self, id: ItemId) -> anyhow::Result<()> {
+        let folder = self.folder.join(id.to_string());
+        self.mark(id, UNASKED, false)?;
+        if Item::read(&folder).is_ok_and(|item| item.state == State::Stopped)
+            && let Some(mut entry) = Entry::seize(&self.folder, id)?.filter(|it| it.item().state == State::Stopped)
+        {
+            entry.change(|item| item.state = State::Waiting { trouble: None })?;
+        }
+        Ok(())
     }
 
     /// Refuses a name that is no bureau's. It asks the network only about one that she has not heard of.
