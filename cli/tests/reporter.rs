@@ -52,7 +52,7 @@ fn she_joins_sends_travels_and_is_told_what_is_wrong() {
     assert!(ana(&network, &["doctor", "--service", "echo"]).ok().contains("ready"));
 
     let sent = network.send("ana", "harbour", "<b>héllo</b>");
-    assert!(sent.err.contains("Proved and saved"), "{sent:?}");
+    assert!(sent.err.contains("Proved and saved") && sent.err.contains("(at any speed)"), "{sent:?}");
     assert_eq!(sent.ok(), "<b>héllo</b>");
     let (send, long) = (["send", "--home", "ana", "--service", "echo", "--story", "harbour"], "long ".repeat(13_000));
     assert_eq!(fed(&network, &send, long.as_bytes()).ok(), long);
@@ -195,6 +195,39 @@ fn a_send_that_is_killed_in_flight_fails_its_storys_audit_and_its_bundle() {
     let audit = ["audit", "--home", "editor", "--story", "harbour", "--never", FAR, "--bundle", "b"];
     network.run(&audit).fails(1, "no closing count");
     network.run(&["verify", "b", "--network", "editor/network.toml"]).fails(1, "no closing count");
+}
+
+#[test]
+fn a_reporter_can_choose_echo_on_a_steady_machine_and_an_audit_can_require_it() {
+    let network = Network::start();
+    network.join("ana");
+    network.add_editor("editor");
+    let audit = |story| {
+        let tolerance = "long=99,lost=99,narrow=99";
+        network.run(&[
+            "audit",
+            "--home",
+            "editor",
+            "--story",
+            story,
+            "--require-echo",
+            "--tolerate",
+            tolerance,
+            "--bundle",
+            "b",
+        ])
+    };
+    ana(&network, &["settings", "--steady"]).ok();
+    network.prove("ana", "own", "hello");
+    audit("own").fails(1, "own clock");
+    network.run(&["verify", "b", "--network", "editor/network.toml"]).fails(1, "own clock");
+
+    assert!(ana(&network, &["settings", "--echo"]).ok().contains("Timing: echo"));
+    network.prove("ana", "echo", "hello");
+    assert!(audit("echo").ok().contains("echo is required"));
+    assert!(
+        network.run(&["verify", "b", "--network", "editor/network.toml"]).ok().contains("1 Proved at any speed, and 0")
+    );
 }
 
 #[test]

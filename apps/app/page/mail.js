@@ -94,15 +94,15 @@ function standingOf({ state, is_offline }, isFetched, isLeaving) {
 }
 
 /** @param {Facts} facts */
-function drawFacts({ content, unproved_round_trips, is_count_whole }) {
+function drawFacts({ content, speed, unproved_round_trips, is_count_whole }) {
   const isClean = is_count_whole && unproved_round_trips === 0;
   const badges = el("div", { className: "row facts" },
     el("span", { className: "quiet" }, "As last judged:"),
-    content === "proved" ? badge("good", "All content Proved")
+    content === "proved" ? badge("good", `All content Proved ${speed.replaceAll("_", " ")}`)
       : badge("bad", content === "not_known" ? "Not all content is known to be Proved" : "Content NOT all Proved"),
     badge(isClean ? "good" : "warn", `${is_count_whole ? "" : "At least "}${count(unproved_round_trips, "Unproved round trip")}`));
   const meaning = why("What this means",
-    "a Proved round trip was too quick to have passed through a country that you avoid. An Unproved one was late or lost, so it may have. A weak connection does that, and so would a detour",
+    "a Proved round trip was too quick to have passed through a country that you avoid: by cable if it says “in fibre”, and even by radio or satellite if “at any speed”. An Unproved one was late or lost, so it may have. A weak connection does that, and so would a detour",
     content === "proved"
       ? "nothing that an Unproved round trip carried could be read. The proof ends at the bureau"
       : "the item was sealed all the way, but some of it may have passed through such a country",

@@ -5,9 +5,9 @@ const DISOWNED = "Disowned anchor";
 const SHIFT = "Lasting shift";
 
 /** @type {Receipt[]} */
-const receipts = data.groups.flatMap(({ outcome, holds, shifted, rows }) => rows.map(([number, seq, day, reason, [rtt, entry, exit], stages, snapshot, leaseMs]) => {
+const receipts = data.groups.flatMap(({ outcome, holds, shifted, rows }) => rows.map(([number, seq, day, reason, [rtt, entry, exit], stages, snapshot, leaseMs, atAnySpeed]) => {
   const circuit = data.circuits[number];
-  return { id: `${circuit.session}-${seq}`, circuit, day, outcome, holds, shifted, reason, rtt, entry, exit, stages, snapshot, leaseMs };
+  return { id: `${circuit.session}-${seq}`, circuit, day, outcome, holds, shifted, reason, rtt, entry, exit, stages, snapshot, leaseMs, atAnySpeed };
 }));
 const filters = /** @type {HTMLFormElement} */ (byId("filters"));
 const stories = [...new Set(data.circuits.map((circuit) => circuit.story_key))].sort();

@@ -7,7 +7,7 @@
  *   margin_ppm: number, max_rtt_us: number | null, max_stage_rtt_us: (number | null)[],
  *   leg_limits: [number, number][] | null}} Circuit
  * @typedef {{id: string, circuit: Circuit, day: string, outcome: string, holds: boolean, shifted: boolean, reason: string | null, rtt: number | null,
- *   entry: number | null, exit: number | null, stages: number[], snapshot: number, leaseMs: number}} Receipt
+ *   entry: number | null, exit: number | null, stages: number[], snapshot: number, leaseMs: number, atAnySpeed: boolean}} Receipt
  * @typedef {{disc: Disc, label: string, steady: boolean}} Stop
  */
 
@@ -18,7 +18,7 @@ const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
  *   reasons: Record<string, string>, circuits: Circuit[],
  *   rules: {words: string, regions: string[], areas: Disc[], margin_ppm: number}[], regions: Record<string, number[][]>,
  *   groups: {outcome: string, holds: boolean, shifted: boolean,
- *     rows: [number, number, string, string | null, (number | null)[], number[], number, number][]}[]}}
+ *     rows: [number, number, string, string | null, (number | null)[], number[], number, number, boolean][]}[]}}
  */
 const data = JSON.parse(byId("data").textContent ?? "");
 for (const circuit of data.circuits) {
@@ -130,7 +130,7 @@ function inequalities(receipt) {
 function showReceipt(receipt) {
   const { circuit, reason } = receipt;
   byId("receipt").hidden = false;
-  const verdict = reason ? `${receipt.outcome}${receipt.shifted ? ", in a lasting shift" : ""}. Unproved: ${data.reasons[reason]}` : receipt.holds ? "Proved" : `${receipt.outcome}: the log says Proved, but it does not hold`;
+  const verdict = reason ? `${receipt.outcome}${receipt.shifted ? ", in a lasting shift" : ""}. Unproved: ${data.reasons[reason]}` : receipt.holds ? `Proved ${receipt.atAnySpeed ? "at any speed" : "in fibre"}` : `${receipt.outcome}: the log says Proved, but it does not hold`;
   Object.assign(byId("verdict"), { textContent: verdict, className: receipt.holds ? "good" : "bad" });
   const boxes = circuit.regions.flatMap((key) => data.regions[key]);
   worldMap.draw({ stops: stopsOf(circuit), boxes, areas: circuit.areas, ...reachOf(receipt) });

@@ -6,7 +6,7 @@ import { showDraft } from "./reply.js";
 /**
  * @typedef {{unproved: number, unclosed: number, missing: number, is_partial: boolean}} Attempts
  * @typedef {{id: string, story: string, sender: string, bureau: string, written_ms: number, files: number, files_bytes: number,
- *   facts: {content: "proved" | "not_known" | "not_proved", attempts: Attempts} | null, flaw: string | null, stranded?: string}} Item
+ *   facts: {content: "proved" | "not_known" | "not_proved", speed: string, attempts: Attempts} | null, flaw: string | null, stranded?: string}} Item
  * @typedef {{path: string, size: number, flaw: string | null}} Listed
  * @typedef {{message: string, files: Listed[], flaw: string | null, certificate: {Ok?: string, Err?: string}, policy?: string | null,
  *   replies: {written_ms: number, was_stored: boolean}[]}} Opened
@@ -28,7 +28,7 @@ export function factsOf({ facts, flaw }, isBrief = false) {
   const isOpen = unclosed || missing || is_partial;
   const trips = `${isBrief ? unproved.toLocaleString("en") : count(unproved, "round trip")} Unproved`;
   return [
-    facts.content === "proved" ? badge("good", "All content Proved")
+    facts.content === "proved" ? badge("good", `All content Proved ${facts.speed.replaceAll("_", " ")}`)
       : badge("bad", facts.content === "not_known" ? "Content NOT KNOWN to be Proved" : "Content NOT all Proved"),
     badge(unproved || isOpen ? "warn" : "", isOpen ? `At least ${trips}` : trips),
   ];

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, Seek};
 use std::path::{Component, Path, PathBuf};
 
+use alibi_proof::Speed;
 use alibi_protocol::mail::ItemId;
 use alibi_protocol::upload::measure;
 use alibi_records::item::Listed;
@@ -23,6 +24,8 @@ pub struct Facts {
     pub content: Content,
     /// Whether that is Proved.
     pub content_proved: bool,
+    /// The speed that its Proved round trips all rule out.
+    pub speed: Speed,
     pub attempts: Attempts,
 }
 
@@ -108,7 +111,12 @@ impl Folder {
     /// The facts of a word that was checked, unless the operator has disowned an anchor that it rests on.
     pub fn facts(&self, word: &Word) -> anyhow::Result<Facts> {
         heed_disowned(word, self.desk.disowned()?.as_ref()).context(FAILS)?;
-        Ok(Facts { content: word.content(), content_proved: word.content().is_proved(), attempts: word.attempts })
+        Ok(Facts {
+            content: word.content(),
+            content_proved: word.content().is_proved(),
+            speed: word.speed(),
+            attempts: word.attempts,
+        })
     }
 
     /// Checks its certificate as `alibi verify` does, and lends it.

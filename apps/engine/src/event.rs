@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_onion::CHUNK_BYTES;
-use alibi_proof::{Timing, Timings, Verdict};
+use alibi_proof::{Speed, Timing, Timings, Verdict};
 use alibi_protocol::Findings;
 use alibi_protocol::advice::Forecast;
 use alibi_protocol::service::{Reply, Request};
@@ -57,7 +57,8 @@ pub enum Event {
         retry: Option<u64>,
     },
     /// The log has the receipt on a majority's disks. `tag` is `None` for a claim from before a restart.
-    Saved { tag: Option<u64>, id: ClaimId, verdict: Verdict },
+    /// A Proved one has a `speed`.
+    Saved { tag: Option<u64>, id: ClaimId, verdict: Verdict, speed: Option<Speed> },
     /// An idle stream has something to fetch.
     Bell { stream: u64 },
     /// The answer to an inquiry, and the anchors that have timed this session's item in its Proved round trips.

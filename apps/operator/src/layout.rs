@@ -100,8 +100,9 @@ fn shards<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Vec<SocketAddr>>, D:
     Ok(Vec::deserialize(from)?.into_iter().map(|Shard(replicas)| replicas).collect())
 }
 
+/// It covers a city's centre that is typed for one of its suburbs.
 fn default_radius_m() -> u32 {
-    1000
+    30_000
 }
 
 impl Site {

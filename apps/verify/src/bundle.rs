@@ -30,6 +30,8 @@ pub struct Header {
     pub policy: Option<alibi_proof::Policy>,
     #[serde(default)]
     pub tolerance: Tolerance,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub requires_echo: bool,
     pub permit: Option<Permit>,
 }
 
@@ -112,8 +114,16 @@ impl<W: Write> Bundle<W> {
     pub fn begin(out: W, network: &Network, question: &Question, permit: Permit) -> io::Result<Self> {
         let mut bundle = Self { out, chain: Chain::START, borders: BTreeSet::new() };
         let network = Network { directory: Vec::new(), witnesses: None, ..network.clone() };
-        let Question { scope, policy, tolerance } = question.clone();
-        bundle.write(&Header { bundle: FORMAT, network, scope, policy, tolerance, permit: Some(permit) })?;
+        let Question { scope, policy, tolerance, requires_echo } = question.clone();
+        bundle.write(&Header {
+            bundle: FORMAT,
+            network,
+            scope,
+            policy,
+            tolerance,
+            requires_echo,
+            permit: Some(permit),
+        })?;
         Ok(bundle)
     }
 

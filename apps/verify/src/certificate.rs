@@ -6,7 +6,7 @@ use std::fmt;
 use std::path::Path;
 
 use alibi_base::{BadInput, files};
-use alibi_proof::{Borders, Reason};
+use alibi_proof::{Borders, Reason, Speed};
 use alibi_records::footing::Footing;
 use alibi_records::item::{Listed, Statement};
 use alibi_records::receipts::{Attempts, Checkpoint, Content, Cosigners, Doubt, Link};
@@ -203,9 +203,9 @@ impl Certified<'_> {
 }
 
 /// Both facts about an item, in a few words.
-pub fn describe_facts(content: Content, attempts: &Attempts) -> String {
+pub fn describe_facts(content: Content, speed: Speed, attempts: &Attempts) -> String {
     let content = match content {
-        Content::Proved => "all content Proved",
+        Content::Proved => &format!("all content Proved {speed}"),
         Content::NotKnown => "content NOT KNOWN to be Proved",
         Content::NotProved => "content NOT all Proved",
     };
@@ -229,7 +229,7 @@ impl fmt::Display for Certified<'_> {
                 "           It is of format {RELEASED_FORMAT}, and covers only the attempts that were on record then"
             )?;
         }
-        writeln!(f, "Verdict    {}", describe_facts(self.word.content(), attempts))?;
+        writeln!(f, "Verdict    {}", describe_facts(self.word.content(), self.word.speed(), attempts))?;
         if let Some(doubt) = attempts.doubt.filter(|_| !attempts.is_exposed) {
             writeln!(f, "           That is because {doubt}")?;
         }

@@ -20,7 +20,7 @@ pub use certificate::{Certificate, Certified, Listing, Uncertified, describe_fac
 pub use contents::{Contents, Found, Measure};
 pub use offline::{Checked, LaterPermit, Trust, verify_file, verify_with};
 pub use outcome::{Assessor, Miss, Outcome};
-pub use report::{Fault, Finding, NOT_SHOWN, Question, Report, released_rule};
+pub use report::{Fault, Finding, NOT_SHOWN, Question, Report, describe_speeds, released_rule};
 pub use tally::Tally;
 use times::{describe_reach, describe_stages};
 pub use times::{describe_shift, stages_of};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{BufRead, Read};
 
 use alibi_base::{BadInput, Hash, PublicKey};
-use alibi_proof::{Reason, Verdict};
+use alibi_proof::{Reason, Speed, Verdict};
 use alibi_records::receipts::{
     Body, Circuit, Claim, ClaimId, Cosigners, Filter, Line, Matcher, Permit, Run, SessionId, Verified, Verifier,
 };
@@ -38,6 +38,8 @@ pub struct Checked {
     /// Round trips whose receipts hold, by their worst verdict.
     pub proved: u64,
     pub unproved: u64,
+    /// The Proved, by the speed that they rule out.
+    pub speeds: BTreeMap<Speed, u64>,
     /// How many of the Proved rest on the rule of releases up to 0.6.0.
     pub by_released_rule: u64,
     /// The first few of them, each with its stages.
@@ -62,22 +64,28 @@ impl Checked {
         checked
     }
 
-    /// `met` has, for each round trip so far, `None` if it is Unproved, or else what it adds to `by_released_rule`.
-    fn count(&mut self, met: &mut Standing<Option<u64>>, circuit: &Circuit, claim: &Claim, verdict: Verdict) {
+    /// `met` has, for each round trip so far, `None` if it is Unproved, or else its speed and what it adds to `by_released_rule`.
+    fn count(&mut self, met: &mut Standing<Option<(Speed, u64)>>, circuit: &Circuit, claim: &Claim, verdict: Verdict) {
         let released = u64::from(circuit.context().position().is_some());
-        match met.enter(claim.seq, verdict.is_proved().then_some(released)) {
+        let proof = verdict.is_proved().then(|| (circuit.speed(claim), released));
+        match met.enter(claim.seq, proof) {
             Entered::New => {}
             Entered::Known => return,
             Entered::Outranks(before) => {
-                self.proved -= 1;
-                self.by_released_rule -= before.unwrap_or(0);
+                let (speed, released) = before.expect("nothing outranks an Unproved receipt");
+                (self.proved, self.by_released_rule) = (self.proved - 1, self.by_released_rule - released);
+                *self.speeds.entry(speed).or_default() -= 1;
             }
         }
-        self.by_released_rule += if verdict.is_proved() { released } else { 0 };
+        if let Some((speed, released)) = proof {
+            self.by_released_rule += released;
+            *self.speeds.entry(speed).or_default() += 1;
+        }
         *if verdict.is_proved() { &mut self.proved } else { &mut self.unproved } += 1;
         if self.described.len() < NAMED {
             let id = ClaimId { session: circuit.session(), seq: claim.seq };
-            let verdict = verdict.reason().map_or("Proved".into(), |reason| format!("Unproved: {reason}"));
+            let proved = || format!("Proved {}", circuit.speed(claim));
+            let verdict = verdict.reason().map_or_else(proved, |reason| format!("Unproved: {reason}"));
             let timed = circuit.terms().zip(claim.measured.ok());
             let stages = timed.map(|(terms, timings)| describe_stages(circuit.context(), terms, &timings));
             let printable = |stage: String| stage.replace(char::is_control, " ");
@@ -301,9 +309,9 @@ struct Opened {
 
 impl Opened {
     fn new(header: Header, later: Option<LaterPermit>, text: &str, network: &Network) -> Result<Self, &'static str> {
-        let Header { bundle: format, scope, policy, tolerance, permit, .. } = header;
+        let Header { bundle: format, scope, policy, tolerance, requires_echo, permit, .. } = header;
         match &permit {
-            None if format == 1 && tolerance.is_none() => {}
+            None if format == 1 && tolerance.is_none() && !requires_echo => {}
             Some(permit) if permit.is_for(&scope, network) => {}
             _ => return Err("this network's log did not give an editor these receipts to read"),
         }
@@ -313,7 +321,7 @@ impl Opened {
         let later_permit = later.map(|later| later.covering(&scope, network)).transpose()?;
         let mut chain = Chain::START;
         chain.add(text.as_bytes());
-        let tally = Tally::new(Question { scope: scope.clone(), policy, tolerance });
+        let tally = Tally::new(Question { scope: scope.clone(), policy, tolerance, requires_echo });
         Ok(Self {
             scope: scope.matcher(),
             permit,
@@ -391,8 +399,9 @@ impl Opened {
         let mut report = self.tally.report();
         // The rest follows from these, by rules and borders that a later release may make stricter.
         let figures = |report: &Report| {
-            let Report { policy, tolerance, proved, unproved, sessions, reporters, days, .. } = report.clone();
-            (policy, tolerance, proved, unproved, sessions, reporters, days)
+            let Report { policy, tolerance, requires_echo, proved, unproved, sessions, reporters, days, .. } =
+                report.clone();
+            (policy, tolerance, requires_echo, proved, unproved, sessions, reporters, days)
         };
         // Up to 0.5.0, a report counted every receipt of a round trip that had several.
         let proved = self.lines.get(&None).copied().unwrap_or_default();
@@ -412,7 +421,7 @@ impl Opened {
             || stated.disowned_by.is_some() && stated.doubtful() > report.doubtful()
         {
             report.faults.retain(|fault, found| is_beyond_lists(fault, found) || !stated.faults.contains_key(fault));
-            report.misses = stated.misses;
+            (report.misses, report.speeds) = (stated.misses, stated.speeds);
             (report.all_avoided, report.items_with_content_proved) = Default::default();
         }
         if stated.faults.keys().any(|fault| fault.may_hide_receipts()) {

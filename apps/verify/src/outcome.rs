@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use alibi_proof::{Borders, LegLimits, NARROW_US, Policy, Reason, Verdict};
-use alibi_records::receipts::{Circuit, Circuits, Claim, Limits, Times};
+use alibi_proof::{Borders, LegLimits, NARROW_US, Policy, Reason, Speed, Timing, Verdict};
+use alibi_records::receipts::{Basis, Circuit, Circuits, Claim, Limits, Times};
 use serde::{Deserialize, Serialize};
 
 /// The kinds of Unproved round trip, worst first.
@@ -47,6 +47,8 @@ pub enum Outcome {
     Disowned,
     /// It was sent under another policy, and its circuit or its times cannot prove the one asked for.
     WeakerPolicy,
+    /// It rests on its reporter's clock, and the editor requires `echo`.
+    OwnClock,
     /// It was Proved under a border set that lacked some land, and the newest would not prove it.
     OldBorders,
     Missed(Miss),
@@ -60,6 +62,7 @@ impl Outcome {
         match self {
             Self::Disowned => "Disowned anchor",
             Self::WeakerPolicy => "Weaker policy",
+            Self::OwnClock => "Own clock",
             Self::OldBorders => "Old borders",
             Self::Missed(Miss::Long) => "Long delay",
             Self::Missed(Miss::Doubtful) => "Doubtful",
@@ -78,12 +81,13 @@ impl Outcome {
 /// Holds receipts to one policy, or with none each to its own.
 pub struct Assessor {
     asked: Option<Policy>,
+    requires_echo: bool,
     geometry: Circuits,
 }
 
 impl Assessor {
-    pub fn new(asked: Option<Policy>) -> Self {
-        Self { asked, geometry: Circuits::default() }
+    pub fn new(asked: Option<Policy>, requires_echo: bool) -> Self {
+        Self { asked, requires_echo, geometry: Circuits::default() }
     }
 
     /// The policy that this circuit's receipts are held to.
@@ -101,10 +105,24 @@ impl Assessor {
         }
     }
 
+    /// The speed that a receipt which holds rules out, under that policy.
+    pub fn speed(&self, circuit: &Circuit, claim: &Claim) -> Speed {
+        match self.asked.as_ref().filter(|asked| **asked != circuit.context().policy) {
+            None => circuit.speed(claim),
+            Some(asked) => {
+                let terms = self.geometry.terms(circuit.context(), Borders::current(), &asked.at_any_speed());
+                Limits::speed(terms.as_deref().ok(), claim.measured.ok())
+            }
+        }
+    }
+
     /// `logged` must have been rechecked. Also gives the microseconds by which the round trip was late, if it was.
     pub fn assess(&self, circuit: &Circuit, claim: &Claim, logged: Verdict, is_disowned: bool) -> (Outcome, i64) {
         if is_disowned && logged.is_proved() {
             return (Outcome::Disowned, 0);
+        }
+        if self.requires_echo && !matches!(circuit.context().basis, Basis::Stages { timing: Timing::Echo, .. }) {
+            return (Outcome::OwnClock, 0);
         }
         let own = &circuit.context().policy;
         let covered = self.asked.as_ref().is_none_or(|asked| own.covers(asked));

@@ -5,7 +5,7 @@ use std::fmt;
 
 use alibi_base::Hash;
 use alibi_places::describe;
-use alibi_proof::{Country, Policy, Reason};
+use alibi_proof::{Country, Policy, Reason, Speed};
 use alibi_records::Disowned;
 use alibi_records::receipts::{ClaimId, Day, Filter, Shift};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,8 @@ pub struct Question {
     /// What every receipt must prove. With none, each must prove its own.
     pub policy: Option<Policy>,
     pub tolerance: Tolerance,
+    /// Whether no receipt may rest on its reporter's clock.
+    pub requires_echo: bool,
 }
 
 /// A reason for an audit to fail.
@@ -43,6 +45,7 @@ pub enum Fault {
     Rewritten,
     NoReceipts,
     WeakerPolicy,
+    OwnClock,
     OldBorders,
     Gap,
     Unclosed,
@@ -68,9 +71,10 @@ impl Fault {
             Self::NoReceipts => "There are no receipts at all",
             Self::Unproved => "Unproved round trips",
             Self::WeakerPolicy => "Round trips under a weaker policy, which do not prove this one",
+            Self::OwnClock => "Round trips that rest on the reporter's own clock, although echo is required",
             Self::OldBorders => "Round trips Proved under superseded borders, which the newest would not prove",
             Self::Gap => "Round trips with no receipt",
-            Self::Unclosed => "Sessions with no closing count, so their last round trips may be missing",
+            Self::Unclosed => "Sessions cut short, with no closing count, so their last round trips may be missing",
             Self::Miscounted => "Sessions whose closing count is less than their receipts show",
             Self::Pruned => "Pruned parts of the log on these dates, which may have held more",
             Self::Restored => "Shards that were restored, and may have lost receipts of these dates",
@@ -97,15 +101,21 @@ pub struct Report {
     /// What the editor asked that every receipt prove.
     pub policy: Option<Policy>,
     pub tolerance: Tolerance,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub requires_echo: bool,
     /// The log's verdicts.
     pub proved: u64,
     pub unproved: BTreeMap<Reason, u64>,
+    /// The receipts that hold, by the speed that they rule out.
+    pub speeds: BTreeMap<Speed, u64>,
     /// How many were Proved under another policy, in times that prove this one too.
     pub rechecked: u64,
     /// How many of the Proved are from releases up to 0.6.0, whose rule trusted the reporter's position and guessed at clocks.
     pub by_released_rule: u64,
     /// The Unproved round trips by kind, tolerated or not, the worst of each first.
     pub misses: BTreeMap<Miss, Finding>,
+    /// The sessions that have no closing count, tolerated or not, with their gaps.
+    pub cut: Finding,
     /// The lasting shifts that reporters' clients found, the largest first.
     pub shifts: Finding,
     /// All of those, by their circuits' hashes.
@@ -155,10 +165,14 @@ impl Report {
 
     /// `passed` or `FAILED`, and never a bare `passed` if that rests on a tolerance.
     pub fn outcome(&self) -> String {
-        match (self.passed(), self.receipts() - self.proved) {
+        let unproved = self.receipts() - self.proved;
+        let tolerated = [(unproved, "Unproved"), (self.cut.count, "of its sessions cut short")];
+        let tolerated =
+            Vec::from_iter(tolerated.iter().filter(|it| it.0 > 0).map(|(count, what)| format!("{count} {what}")));
+        match (self.passed(), tolerated.is_empty()) {
             (false, _) => "FAILED".into(),
-            (true, 0) => "passed".into(),
-            (true, tolerated) => format!("passed only within a tolerance, with {tolerated} Unproved"),
+            (true, true) => "passed".into(),
+            (true, false) => format!("passed only within a tolerance, with {}", tolerated.join(" and ")),
         }
     }
 
@@ -169,10 +183,15 @@ impl Report {
     }
 
     pub(crate) fn note(&mut self, fault: Fault, count: u64, example: impl FnOnce() -> String) {
-        let finding = self.faults.entry(fault).or_default();
-        finding.count = finding.count.saturating_add(count);
-        if finding.examples.len() < EXAMPLES {
-            finding.examples.push(example());
+        self.faults.entry(fault).or_default().note(count, example);
+    }
+}
+
+impl Finding {
+    pub(crate) fn note(&mut self, count: u64, example: impl FnOnce() -> String) {
+        self.count = self.count.saturating_add(count);
+        if self.examples.len() < EXAMPLES {
+            self.examples.push(example());
         }
     }
 }
@@ -180,6 +199,13 @@ impl Report {
 /// What to tell a reader of so many Proved receipts from before 0.7.0.
 pub fn released_rule(count: u64) -> String {
     format!("{count} of the Proved rest on the rule before 0.7.0, which trusted the reporter's place and clock")
+}
+
+/// As in "3 Proved at any speed, and 1 in fibre".
+pub fn describe_speeds(speeds: &BTreeMap<Speed, u64>) -> String {
+    let [any, fibre] =
+        [Speed::AtAnySpeed, Speed::InFibre].map(|speed| (speeds.get(&speed).copied().unwrap_or(0), speed));
+    format!("{} Proved {}, and {} {}", any.0, any.1, fibre.0, fibre.1)
 }
 
 fn list(countries: &BTreeSet<Country>) -> String {
@@ -191,6 +217,9 @@ impl fmt::Display for Report {
         writeln!(f, "Audit {}.\n", self.outcome())?;
         writeln!(f, "Covers     {}", self.scope)?;
         writeln!(f, "Policy     {}", self.policy.as_ref().map_or("each receipt's own".into(), describe))?;
+        if self.requires_echo {
+            writeln!(f, "Timing     echo is required")?;
+        }
         if !self.tolerance.is_none() {
             writeln!(f, "Tolerance  {}", self.tolerance)?;
         }
@@ -210,6 +239,9 @@ impl fmt::Display for Report {
         }
         if self.by_released_rule > 0 {
             writeln!(f, "           {}", released_rule(self.by_released_rule))?;
+        }
+        if !self.speeds.is_empty() {
+            writeln!(f, "Speed      {}", describe_speeds(&self.speeds))?;
         }
         if self.items > 0 {
             let (items, proved, keyed) = (self.items, self.items_with_content_proved, self.keyed.values().sum::<u64>());
@@ -238,6 +270,9 @@ impl fmt::Display for Report {
             examples.iter().try_for_each(|example| writeln!(f, "  {}", example.replace(char::is_control, " ")))
         };
         self.faults.iter().try_for_each(|(fault, finding)| section(fault.headline(), finding, ""))?;
+        if self.cut.count > 0 && !self.faults.contains_key(&Fault::Unclosed) {
+            section(Fault::Unclosed.headline(), &self.cut, ", tolerated")?;
+        }
         if self.shifts.count > 0 {
             section("Lasting shifts, such as a diversion causes", &self.shifts, "")?;
         }

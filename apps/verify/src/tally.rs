@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use alibi_base::PublicKey;
-use alibi_proof::{Country, Reason, Verdict};
+use alibi_proof::{Country, Reason, Speed, Verdict};
 use alibi_records::receipts::{
     Body, Circuit, Claim, ClaimId, Content, Context, Day, FIRST_LENT_OPENING, Filter, ItemMark, SessionId, Shift,
     UNKNOWN_COUNT, same_story,
@@ -36,6 +36,8 @@ struct Kind {
     is_proved: bool,
     outcome: Outcome,
     reason: Option<Reason>,
+    /// Only one that holds has one.
+    speed: Option<Speed>,
     trusts_position: bool,
     hides_content: bool,
 }
@@ -64,10 +66,12 @@ struct Session {
 }
 
 impl Tally {
-    pub fn new(Question { scope, policy, tolerance }: Question) -> Self {
+    pub fn new(Question { scope, policy, tolerance, requires_echo }: Question) -> Self {
         let (worst, rises_us, all_avoided, sessions, awaited_stories, awaited_reporters) = Default::default();
-        let (assessor, report) =
-            (Assessor::new(policy.clone()), Report { scope, policy, tolerance, ..Report::default() });
+        let (assessor, report) = (
+            Assessor::new(policy.clone(), requires_echo),
+            Report { scope, policy, tolerance, requires_echo, ..Report::default() },
+        );
         Self { report, assessor, worst, rises_us, all_avoided, sessions, awaited_stories, awaited_reporters }
     }
 
@@ -95,8 +99,8 @@ impl Tally {
         let trusts_position = verdict.is_proved() && circuit.context().position().is_some();
         let hides_content =
             !circuit.context().may_expose_content(verdict) && !self.assessor.policy(circuit).never_twice;
-        let kind =
-            Kind { outcome, is_proved: verdict.is_proved(), reason: verdict.reason(), trusts_position, hides_content };
+        let (is_proved, speed) = (verdict.is_proved(), outcome.holds().then(|| self.assessor.speed(circuit, claim)));
+        let kind = Kind { outcome, is_proved, reason: verdict.reason(), speed, trusts_position, hides_content };
         match self.session(circuit).receipts.enter(claim.seq, kind) {
             Entered::New => {}
             Entered::Known => return false,
@@ -130,7 +134,9 @@ impl Tally {
         let (own, asked) = (&circuit.context().policy.never, &self.assessor.policy(circuit).never);
         let avoided = |country: &Country| own.contains(country) || outcome.holds() && asked.contains(country);
         let all = self.all_avoided.get_or_insert_with(|| own | asked);
-        all.retain(|country| !matches!(outcome, Outcome::OldBorders | Outcome::Disowned) && avoided(country));
+        all.retain(|country| {
+            !matches!(outcome, Outcome::OldBorders | Outcome::Disowned | Outcome::OwnClock) && avoided(country)
+        });
     }
 
     /// Counts a run that has no claims, and says whether it is news.
@@ -210,10 +216,11 @@ impl Tally {
     pub fn report(self) -> Report {
         let Self { mut report, mut worst, all_avoided, sessions, awaited_stories, awaited_reporters, .. } = self;
         let mut failures: BTreeMap<Outcome, u64> = BTreeMap::new();
-        for (Kind { outcome, reason, trusts_position, hides_content, .. }, count) in
+        for (Kind { outcome, reason, speed, trusts_position, hides_content, .. }, count) in
             sessions.values().flat_map(|session| session.receipts.counts())
         {
             *reason.map_or(&mut report.proved, |reason| report.unproved.entry(reason).or_default()) += count;
+            speed.into_iter().for_each(|speed| *report.speeds.entry(speed).or_default() += count);
             report.by_released_rule += if trusts_position { count } else { 0 };
             if let (Outcome::Missed(kind), true) = (outcome, hides_content) {
                 *report.keyed.entry(kind).or_default() += count;
@@ -230,18 +237,36 @@ impl Tally {
         }
         let mut sessions = Vec::from_iter(sessions);
         sessions.sort_unstable_by_key(|(id, _)| *id);
+        let (asks_twice, mut unaccepted) = (report.policy.as_ref().is_some_and(|policy| policy.never_twice), 0);
         for (id, session) in &sessions {
             let whose = || format!("session {id} of reporter {:.12}", session.reporter);
-            for (first, last) in session.gaps() {
-                let which = || if first == last { first.to_string() } else { format!("{first} to {last}") };
-                report
-                    .note(Fault::Gap, (last - first).saturating_add(1), || format!("{}: number {}", whose(), which()));
+            let which = |&(first, last): &(u64, u64)| {
+                if first == last { first.to_string() } else { format!("{first} to {last}") }
+            };
+            let Some(&count) = session.counts.first() else {
+                let exposed_nothing = !session.needs_every_receipt && !asks_twice;
+                unaccepted += u64::from(!(exposed_nothing && report.tolerance.accepts_proved_content));
+                report.cut.note(1, || match &session.gaps()[..] {
+                    [] => whose(),
+                    gaps => {
+                        let named = Vec::from_iter(gaps.iter().take(EXAMPLES).map(which)).join(", ");
+                        let more = if gaps.len() > EXAMPLES { " and more" } else { "" };
+                        format!("{}: no receipt for number {named}{more}", whose())
+                    }
+                });
+                continue;
+            };
+            for gap @ (first, last) in session.gaps() {
+                report.note(Fault::Gap, (last - first).saturating_add(1), || {
+                    format!("{}: number {}", whose(), which(&gap))
+                });
             }
-            match session.counts.first() {
-                None => report.note(Fault::Unclosed, 1, whose),
-                Some(&count) if session.last() >= Some(count) => report.note(Fault::Miscounted, 1, whose),
-                Some(_) => {}
+            if session.last() >= Some(count) {
+                report.note(Fault::Miscounted, 1, whose);
             }
+        }
+        if !report.tolerance.allows_cut(unaccepted, sessions.len() as u64) {
+            report.faults.insert(Fault::Unclosed, report.cut.clone());
         }
         let is_log_whole = !report.faults.keys().any(|fault| fault.may_hide_receipts());
         let mut items = BTreeMap::new();
@@ -302,6 +327,9 @@ impl Failures {
             if let (Outcome::Disowned | Outcome::Missed(Miss::Doubtful), Some(why)) = (outcome, &failure.objection) {
                 return format!("{id}: {why}");
             }
+            if outcome == Outcome::OwnClock {
+                return format!("{id}, of reporter {:.12}", context.session.client);
+            }
             let timings =
                 claim.measured.ok().filter(|_| !matches!(outcome, Outcome::Missed(Miss::Doubtful | Miss::Lost)));
             let asked = report.policy.as_ref().filter(|_| outcome != Outcome::OldBorders);
@@ -323,6 +351,7 @@ impl Failures {
                 report.misses.insert(kind, finding);
             }
             Outcome::Disowned => drop(report.faults.insert(Fault::Disowned, finding)),
+            Outcome::OwnClock => drop(report.faults.insert(Fault::OwnClock, finding)),
             Outcome::OldBorders => drop(report.faults.insert(Fault::OldBorders, finding)),
             _ => drop(report.faults.insert(Fault::WeakerPolicy, finding)),
         }

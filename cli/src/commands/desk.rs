@@ -200,7 +200,7 @@ async fn fetch(editor: &EditorArgs, out: &Path, json: bool) -> anyhow::Result<()
 fn in_words(Fetched { item, facts, flaw, .. }: &Fetched) -> String {
     let (time, files) = (time_in_words(item.written_ms), files_in_words(item.files, item.files_bytes));
     let lack = flaw.as_deref().unwrap_or("NO certificate");
-    let facts = facts.map_or(lack.into(), |it| alibi_verify::describe_facts(it.content, &it.attempts));
+    let facts = facts.map_or(lack.into(), |it| alibi_verify::describe_facts(it.content, it.speed, &it.attempts));
     plain(&format!("{}  from {}  {time}  {:?}  {files}, at {}: {facts}", item.id, item.sender, item.story, item.bureau))
 }
 

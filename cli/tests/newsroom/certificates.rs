@@ -189,7 +189,7 @@ fn an_item_that_is_killed_in_mid_upload_resumes_to_all_content_proved() {
     let facts = facts_once(&room, |_| true);
     assert!(facts["content"] == "proved" && facts["attempts"]["unclosed"].as_u64() > Some(0), "{facts}");
     let verify = format!("verify edna-items/{item}/certificate.json --network edna/network.toml --file film");
-    assert!(room.run(&verify).ok().contains("all content Proved; at least "));
+    assert!(room.run(&verify).ok().contains("all content Proved at any speed; at least "));
 }
 
 #[test]

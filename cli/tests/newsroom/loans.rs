@@ -308,14 +308,20 @@ fn a_send_that_exited_0_beside_the_app_has_its_count_after_her_machine_restarts(
     assert!(told["report"]["faults"]["unclosed"].is_null(), "{told}");
 }
 
+/// Nobody can know how many round trips it made.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_session_that_has_sent_nothing_gets_its_count_after_her_machine_restarts() {
+fn a_file_that_her_machines_restart_cut_short_fails_its_story_unless_that_is_tolerated() {
     let room = Newsroom::start();
     kill_a_file_as_its_session_opens(&room);
     std::fs::rename(room.path("ana"), room.path("restarted")).unwrap();
     room.succeed(&format!("send note --home restarted --story {STORY}"));
     let told =
         room.until(&format!("audit --home edna --story {STORY}"), |told| told["report"]["sessions"].as_u64() > Some(1));
-    assert!(told["report"]["faults"]["unclosed"].is_null(), "a known issue");
+    assert!(told["report"]["faults"]["unclosed"]["count"] == 1 && told["report"]["cut"]["count"] == 1, "{told}");
+    for tolerance in ["--tolerate cut=1,", "--accept-proved-content --tolerate "] {
+        let audit = format!("audit --home edna --story {STORY} --bundle cut.bundle {tolerance}long=9,lost=9,narrow=9");
+        assert!(room.run(&audit).ok().contains("1 of its sessions cut short"));
+        let verified = room.run("verify cut.bundle --network edna/network.toml").ok();
+        assert!(verified.contains("passed only within a tolerance") && verified.contains("no closing count"));
+    }
 }

@@ -79,8 +79,7 @@ fn a_rolling_reboot_needs_no_person_and_its_receipts_pass_their_audit() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_status_fails_once_a_proved_disc_has_kept_a_reporter_from_sending() {
+fn status_fails_once_a_proved_disc_has_kept_a_reporter_from_sending() {
     let (mut network, switch) = start();
     network.kill("endpoint-7400");
     // Its disc is then over 9,000 km wide.
@@ -90,7 +89,10 @@ fn known_issue_status_fails_once_a_proved_disc_has_kept_a_reporter_from_sending(
         let ran = network.run(&["send", "--home", "ana", "--service", "echo", "--never", "IN", "hello"]);
         if ran.err.contains("has not been surveyed since it rebooted") { Ok(()) } else { Err(ran) }
     });
-    assert!(status(&network)["problems"].to_string().contains("resurvey"), "a known issue");
+    assert!(status(&network)["problems"].to_string().contains("resurvey"));
+    network.run(&["status"]).fails(1, "too wide for some policies");
+    network.run(&["admin", "resurvey", "paris"]).ok();
+    network.await_proved(0);
 }
 
 #[test]

@@ -278,11 +278,12 @@ fn outer_stages_that_could_both_visit_one_country_never_meet_never_twice() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_the_default_margin_rules_out_a_detour_by_radio() {
+fn a_detour_by_radio_can_be_proved_in_fibre_and_never_at_any_speed() {
     let (paris, poznan) = (point(48.86, 2.35), point(52.41, 16.93));
-    let policy = Policy::new(["PL".parse().unwrap()], false);
-    let terms = Terms::new(Borders::current(), &policy, &[Disc::new(paris, 1_000)]).unwrap();
-    let by_radio_us = 2.0 * geodesic(paris, poznan) / 299.7;
-    assert!(f64::from(terms.stages()[0].max_rtt_us().unwrap()) < by_radio_us, "a known issue");
+    let (policy, by_radio_us) = (Policy::new(["PL".parse().unwrap()], false), 2.0 * geodesic(paris, poznan) / 299.7);
+    let is_proved = [policy.clone(), policy.at_any_speed()].map(|policy| {
+        let terms = Terms::new(Borders::current(), &policy, &[Disc::new(paris, 1_000)]).unwrap();
+        f64::from(terms.stages()[0].max_rtt_us().unwrap()) >= by_radio_us
+    });
+    assert_eq!(is_proved, [true, false]);
 }

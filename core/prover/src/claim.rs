@@ -1,10 +1,10 @@
 //! What a client signs.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use alibi_base::{Hash, Identity, PublicKey, codec};
-use alibi_proof::{Timings, Verdict};
-use alibi_records::receipts::{Claim, Context, Hop, Run, RunId, Times};
+use alibi_proof::{Speed, Timings, Verdict};
+use alibi_records::receipts::{Claim, Context, Hop, Limits, Run, RunId, Times};
 
 /// A context, with its hash and its relays' keys.
 #[derive(Debug)]
@@ -12,11 +12,18 @@ pub struct Sealed {
     context: Context,
     hash: Hash,
     relays: Vec<PublicKey>,
+    fastest_terms: OnceLock<Option<Limits>>,
 }
 
 impl Sealed {
     pub(crate) fn new(context: Context) -> Arc<Self> {
-        Arc::new(Self { hash: context.hash(), relays: context.hops.iter().map(Hop::key).collect(), context })
+        let relays = context.hops.iter().map(Hop::key).collect();
+        Arc::new(Self { hash: context.hash(), relays, context, fastest_terms: OnceLock::new() })
+    }
+
+    /// The speed that a Proved claim rules out.
+    pub fn speed(&self, claim: &Claim) -> Speed {
+        Limits::speed(self.fastest_terms.get_or_init(|| self.context.fastest_terms()).as_ref(), claim.measured.ok())
     }
 
     pub fn context(&self) -> &Context {

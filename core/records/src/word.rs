@@ -5,7 +5,7 @@ pub mod released;
 use std::collections::BTreeSet;
 
 use alibi_base::{Hash, Identity, PublicKey, Signature, codec};
-use alibi_proof::{Borders, Disc, Policy, Reason, Terms, Timing, Timings};
+use alibi_proof::{Borders, Disc, Policy, Reason, Speed, Terms, Timing, Timings};
 use serde::{Deserialize, Serialize};
 
 use crate::receipts::{Attempts, Content, Day, ItemTag, Link};
@@ -51,6 +51,9 @@ pub struct Grounds {
     pub anchors: Option<BTreeSet<KeyStart>>,
     /// None of those round trips was later.
     pub last_day: Day,
+    /// The weakest of theirs.
+    #[serde(default)]
+    pub speed: Speed,
 }
 
 /// How a disowning bears on an item. Each names the anchor.
@@ -107,7 +110,7 @@ impl KeyStart {
 }
 
 impl Grounds {
-    pub const UNKNOWN: Self = Self { anchors: None, last_day: Day(u16::MAX) };
+    pub const UNKNOWN: Self = Self { anchors: None, last_day: Day(u16::MAX), speed: Speed::InFibre };
 
     pub fn fall(&self, list: &Disowned) -> Option<Fall> {
         match &self.anchors {
@@ -128,7 +131,11 @@ impl Word {
     }
 
     pub fn grounds(&self) -> Grounds {
-        Grounds { anchors: self.rests_on.clone(), last_day: self.last_day }
+        Grounds { anchors: self.rests_on.clone(), last_day: self.last_day, speed: self.speed() }
+    }
+
+    pub fn speed(&self) -> Speed {
+        Worst::speed(&self.circuits, self.left_out, &self.policy)
     }
 
     /// Leaves out the circuits with the most time to spare, until it fits.
@@ -173,6 +180,22 @@ impl Worst {
         (self.receipts, self.lease_age_ms) = (self.receipts + more.receipts, self.lease_age_ms.max(more.lease_age_ms));
         for (stage, (slowest, other)) in self.slowest.iter_mut().zip(&more.slowest).enumerate() {
             *slowest = std::cmp::max_by_key(*other, *slowest, |timings| timings.stages.get(stage).copied());
+        }
+    }
+
+    /// The speed that all of an item's Proved round trips are shown to rule out, if so many are `left_out` of these.
+    pub fn speed(circuits: &[Self], left_out: u64, policy: &Policy) -> Speed {
+        let holds = |Self { way, slowest, .. }: &Self| {
+            // Never-twice judges two stages together, so each is taken at its slowest.
+            let each = (0..).zip(slowest).map(|(stage, timings)| timings.stages.get(stage).copied());
+            let terms = way.terms(Borders::current(), &policy.at_any_speed()).ok();
+            let times = each.collect::<Option<Vec<u32>>>().filter(|times| times.len() == way.anchors.len());
+            terms.zip(times).is_some_and(|(terms, times)| terms.judge(&Timings::summed(&times), 0).is_proved())
+        };
+        if left_out == 0 && !circuits.is_empty() && circuits.iter().all(holds) {
+            Speed::AtAnySpeed
+        } else {
+            Speed::InFibre
         }
     }
 

@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use alibi_base::Hash;
-use alibi_proof::{Borders, Country, Policy, Reason, SPEED_M_PER_S, Verdict};
+use alibi_proof::{Borders, Country, Policy, Reason, SPEED_M_PER_S, Speed, Verdict};
 use alibi_records::receipts::{Circuit, Claim, ClaimId, Day, Shift, Times};
 use alibi_verify::{Assessor, Fault, Finding, Miss, Outcome, Report};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -62,17 +62,28 @@ struct Shared {
     numbers: HashMap<Hash, usize>,
 }
 
-/// Circuit, sequence number, day, why it is Unproved, its RTT, the two times that never-twice judges, stage times, snapshot and lease age.
+/// Circuit, sequence number, day, why it is Unproved, its RTT, the two times that never-twice judges, stage times, snapshot, lease age, and whether it would hold at any speed.
 #[derive(Serialize)]
-struct Row(usize, u64, String, Option<Reason>, [Option<u32>; 3], Vec<u32>, u64, u32);
+struct Row(usize, u64, String, Option<Reason>, [Option<u32>; 3], Vec<u32>, u64, u32, bool);
 
 impl Shared {
     fn row(&mut self, Listed { circuit, claim, day, verdict }: &Listed, assessor: &Assessor) -> Row {
         let times = |times: Times| [Some(times.rtt_us()), times.outer().map(|it| it[0]), times.outer().map(|it| it[1])];
         let times = claim.measured.map(times).unwrap_or_default();
         let stages = claim.measured.map(|times| times.stages().to_vec()).unwrap_or_default();
+        let is_fast = assessor.speed(circuit, claim) == Speed::AtAnySpeed;
         let (circuit, day) = (self.circuit(circuit, assessor), day.to_string());
-        Row(circuit, claim.seq, day, verdict.reason(), times, stages, claim.snapshot.number, claim.lease_age_ms)
+        Row(
+            circuit,
+            claim.seq,
+            day,
+            verdict.reason(),
+            times,
+            stages,
+            claim.snapshot.number,
+            claim.lease_age_ms,
+            is_fast,
+        )
     }
 
     fn circuit(&mut self, circuit: &Circuit, assessor: &Assessor) -> usize {
@@ -101,8 +112,8 @@ impl Shared {
 
 impl Page {
     /// `asked` is the audit's policy.
-    pub fn new(asked: Option<Policy>) -> Self {
-        Self { assessor: Assessor::new(asked), receipts: BTreeMap::new(), added: 0 }
+    pub fn new(asked: Option<Policy>, requires_echo: bool) -> Self {
+        Self { assessor: Assessor::new(asked, requires_echo), receipts: BTreeMap::new(), added: 0 }
     }
 
     pub fn add(&mut self, item: &Item) {
@@ -207,5 +218,6 @@ fn findings(report: &Report) -> Vec<String> {
     let tolerance = (!report.tolerance.is_none()).then(|| format!("The editor tolerates {}", report.tolerance));
     let Finding { count, examples } = &report.shifts;
     let shifts = (1..).zip(examples).map(|(rank, shift)| format!("Lasting shift {rank} of {count}. {shift}"));
-    shifts.chain(faults).chain(tolerance).collect()
+    let speeds = (!report.speeds.is_empty()).then(|| alibi_verify::describe_speeds(&report.speeds));
+    shifts.chain(faults).chain(tolerance).chain(speeds).collect()
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use alibi_base::Stamp;
 use alibi_net::clock;
 use alibi_net::udp::Socket;
-use alibi_proof::{Reason, Timings, Verdict};
+use alibi_proof::{Reason, Speed, Timings, Verdict};
 use alibi_protocol::Findings;
 use alibi_protocol::advice::Forecast;
 use alibi_protocol::service::{Reply, Request};
@@ -35,6 +35,7 @@ pub struct Client {
     status: watch::Receiver<Status>,
     flow: watch::Receiver<Flow>,
     last_sent: watch::Receiver<Option<String>>,
+    speed: watch::Receiver<Option<Speed>>,
     bells: broadcast::Sender<u64>,
     item: Option<ItemTag>,
 }
@@ -172,7 +173,7 @@ impl Client {
         let (waker, id) = (driver.waker()?, driver.add_at(&reporter.home, profile)?);
         set_up(&mut driver, id);
         let (told, bells) = (watch::Sender::new(Status::Starting), broadcast::Sender::new(BELLS_QUEUED));
-        let (flows, sent_to) = (watch::Sender::default(), watch::Sender::default());
+        let (flows, sent_to, speed) = (watch::Sender::default(), watch::Sender::default(), watch::Sender::default());
         let client = Self {
             orders: Arc::new(move |order| {
                 orders.send(order).ok();
@@ -181,11 +182,12 @@ impl Client {
             status: told.subscribe(),
             flow: flows.subscribe(),
             last_sent: sent_to.subscribe(),
+            speed: speed.subscribe(),
             bells: bells.clone(),
             item,
         };
         let (town_due, waiters, inquirer) = Default::default();
-        let worker = Worker { flows, town, town_due, sent_to, driver, id, waiters, inquirer, bells };
+        let worker = Worker { flows, town, town_due, sent_to, speed, driver, id, waiters, inquirer, bells };
         std::thread::Builder::new().name("client".into()).spawn(move || {
             let outcome = worker.run(&inbox, &told).unwrap_or_else(|error| Err(Unfinished::Failed(error.to_string())));
             told.send_replace(Status::Stopped(outcome));
@@ -207,6 +209,7 @@ impl Client {
             status: watch::channel(Status::Starting).1,
             flow,
             last_sent,
+            speed: watch::channel(None).1,
             bells: broadcast::Sender::new(1),
             item: None,
         }
@@ -245,6 +248,11 @@ impl Client {
     /// The bureau that the latest round trip left for.
     pub fn last_bureau(&self) -> Option<String> {
         self.last_sent.borrow().clone()
+    }
+
+    /// The speed that all of its saved Proved round trips rule out, once it has one.
+    pub fn speed(&self) -> Option<Speed> {
+        *self.speed.borrow()
     }
 
     /// The one that its session names.
@@ -341,6 +349,7 @@ struct Worker {
     inquirer: Option<oneshot::Sender<Found>>,
     flows: watch::Sender<Flow>,
     sent_to: watch::Sender<Option<String>>,
+    speed: watch::Sender<Option<Speed>>,
     bells: broadcast::Sender<u64>,
 }
 
@@ -387,6 +396,9 @@ impl Worker {
             self.driver.poll(wait, |_, _, event| {
                 if let (Event::Sent { .. }, Status::Ready(outlook)) = (&event, &*told.borrow()) {
                     self.sent_to.send_replace(Some(outlook.bureau.clone()));
+                }
+                if let Event::Saved { tag: Some(_), speed: Some(speed), .. } = event {
+                    self.speed.send_modify(|weakest| *weakest = Some(weakest.map_or(speed, |it| it.min(speed))));
                 }
                 if let Event::Flow(flow) = event {
                     self.flows.send_replace(flow);

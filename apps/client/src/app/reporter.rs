@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use alibi_base::{BadInput, Hash, Home, Identity, files};
-use alibi_proof::Policy;
+use alibi_proof::{Policy, Timing};
 use alibi_protocol::{Contacts, MixedContacts, Operators};
 use alibi_records::Network;
 use alibi_records::receipts::RunId;
@@ -41,6 +41,8 @@ pub struct Settings {
     pub stop_after: Option<u32>,
     /// Her statement that nothing pauses, snapshots or migrates this machine while it runs.
     pub steady: Option<bool>,
+    /// Her choice that no proof rest on this machine's clock, whatever it is. It outweighs `steady`.
+    pub echo: Option<bool>,
     /// See [`Profile::start_anywhere`].
     pub start_anywhere: Option<bool>,
     pub policy: Option<Policy>,
@@ -59,6 +61,7 @@ impl Settings {
             max_unproved: self.max_unproved.or(saved.max_unproved),
             stop_after: self.stop_after.or(saved.stop_after),
             steady: self.steady.or(saved.steady),
+            echo: self.echo.or(saved.echo),
             start_anywhere: self.start_anywhere.or(saved.start_anywhere),
             policy: self.policy.or_else(|| saved.policy.clone()),
         }
@@ -242,7 +245,8 @@ impl Reporter {
 
     /// A client's profile, from `chosen` where it says something and from her settings otherwise.
     pub fn profile(&self, chosen: Settings, story: Option<String>) -> Result<Profile, BadInput> {
-        let Settings { bureau, max_unproved, stop_after, steady, start_anywhere, policy } = chosen.over(&self.settings);
+        let Settings { bureau, max_unproved, stop_after, steady, echo, start_anywhere, policy } =
+            chosen.over(&self.settings);
         let policy = policy.ok_or_else(|| {
             BadInput::new("there is no policy: give one such as --never RU,BY, or save one with `alibi settings`")
         })?;
@@ -250,11 +254,12 @@ impl Reporter {
         let bureaus = bureau.map_or(Ok(Bureaus::Any), |text| Bureaus::parse(&text, &self.bureaus()))?;
         story.as_deref().map(alibi_records::receipts::check_new_story).transpose()?;
         // She may have taken her word back since this process read it.
-        let is_steady = steady == Some(true) && self.saved_settings()?.steady != Some(false);
+        let saved = self.saved_settings()?;
+        let is_steady = steady == Some(true) && saved.steady != Some(false);
         Ok(Profile {
             identity: self.identity.clone(),
             hint: self.town()?.map(|town| town.place),
-            timing: crate::timing(is_steady),
+            timing: if saved.echo.or(echo) == Some(true) { Timing::Echo } else { crate::timing(is_steady) },
             bureaus,
             contacts: self.first_contacts(),
             policy,
@@ -348,6 +353,11 @@ mod tests {
         assert_eq!(timing(), crate::timing(true));
         running.clone().change_settings(|saved| Ok(Settings { steady: Some(false), ..saved.clone() })).unwrap();
         assert_eq!(timing(), crate::timing(false));
+        let choose = |echo| Settings { steady: Some(true), echo: Some(echo), ..running.settings.clone() };
+        for (echo, chosen) in [(true, Timing::Echo), (false, Timing::Own)] {
+            running.clone().change_settings(|_| Ok(choose(echo))).unwrap();
+            assert_eq!(timing(), chosen);
+        }
     }
 
     #[test]

@@ -75,14 +75,14 @@ impl Core {
         let Some((context, claims)) = self.outbox.saved(saved, turn) else { return };
         self.circuits[via].carried = Some(context.hash());
         self.session.iter_mut().for_each(|session| session.saved(saved.run()));
-        for (id, mark, verdict) in claims {
+        for (id, mark, verdict, speed) in claims {
             // She had taken it for Proved.
             if let Some((mark, reason)) = mark.filter(|mark| !mark.counted).zip(verdict.reason()) {
                 turn.tell(Event::Counted { tag: mark.tag });
                 self.counts.overruled(context.relays(), reason, mark.cells, turn.now);
                 self.heed_counts(turn);
             }
-            turn.tell(Event::Saved { tag: mark.map(|mark| mark.tag), id, verdict });
+            turn.tell(Event::Saved { tag: mark.map(|mark| mark.tag), id, verdict, speed });
         }
     }
 }

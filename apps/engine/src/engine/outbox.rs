@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use alibi_base::{Identity, Stamp};
 use alibi_onion::LinkId;
-use alibi_proof::Verdict;
+use alibi_proof::{Speed, Verdict};
 use alibi_protocol::{Claims, Up};
 use alibi_prover::{Sealed, SignedClaim, Timed};
 use alibi_records::receipts::{Body, Claim, ClaimId, MAX_CLAIMS, NotSaved, RunId, Saved};
@@ -59,7 +59,7 @@ pub struct Mark {
 }
 
 /// A claim that the log has saved. One from before a restart has no mark.
-pub type Settled = (ClaimId, Option<Mark>, Verdict);
+pub type Settled = (ClaimId, Option<Mark>, Verdict, Option<Speed>);
 
 struct Draft {
     claims: Vec<Timed>,
@@ -360,7 +360,12 @@ impl Outbox {
         let session = marks.first().map_or_else(|| context.context().session.id(), |mark| mark.id.session);
         let settle = |(claim, &verdict): (&Claim, &Verdict)| {
             let id = ClaimId { session, seq: claim.seq };
-            (id, marks.iter().find(|mark| mark.id.seq == id.seq).copied(), verdict)
+            (
+                id,
+                marks.iter().find(|mark| mark.id.seq == id.seq).copied(),
+                verdict,
+                verdict.is_proved().then(|| context.speed(claim)),
+            )
         };
         let settled = run.claims().iter().zip(saved.verdicts()).map(settle).collect();
         Some((context, settled))

@@ -16,7 +16,7 @@ use alibi_base::{BadInput, PublicKey};
 use alibi_parcel::{
     Contents, Cover, Draft, Heading, ItemHeading, Packable, Parcel, Unopened, discard, pack, syncing_behind,
 };
-use alibi_proof::Policy;
+use alibi_proof::{Policy, Speed};
 use alibi_protocol::mail::{ItemId, Kind, Label, Shelf, ShelfKey};
 use alibi_protocol::upload::{Manifest, UploadId, measure};
 use alibi_records::Disowned;
@@ -119,6 +119,8 @@ pub struct Facts {
     pub content: Content,
     /// Whether that is Proved.
     pub content_proved: bool,
+    /// The speed that its Proved round trips all rule out.
+    pub speed: Speed,
     pub unproved_round_trips: u64,
     /// Otherwise more may have been Unproved.
     pub is_count_whole: bool,
@@ -129,15 +131,16 @@ impl Facts {
         all_proved: false,
         content: Content::NotKnown,
         content_proved: false,
+        speed: Speed::InFibre,
         unproved_round_trips: 0,
         is_count_whole: false,
     };
 
-    pub(super) fn of(attempts: &Attempts) -> Self {
+    pub(super) fn of(attempts: &Attempts, speed: Speed) -> Self {
         let (content, is_count_whole) = (attempts.content(), attempts.is_counted());
         let (all_proved, unproved_round_trips) =
             (is_count_whole && content.is_proved() && attempts.unproved == 0, attempts.unproved);
-        Self { all_proved, content, content_proved: content.is_proved(), unproved_round_trips, is_count_whole }
+        Self { all_proved, content, content_proved: content.is_proved(), speed, unproved_round_trips, is_count_whole }
     }
 }
 
@@ -147,16 +150,18 @@ struct StoredFacts {
     all_proved: bool,
     content: Option<Content>,
     content_proved: bool,
+    #[serde(default)]
+    speed: Speed,
     unproved_round_trips: u64,
     is_count_whole: bool,
 }
 
 impl From<StoredFacts> for Facts {
     fn from(
-        StoredFacts { all_proved, content, content_proved, unproved_round_trips, is_count_whole }: StoredFacts,
+        StoredFacts { all_proved, content, content_proved, speed, unproved_round_trips, is_count_whole }: StoredFacts,
     ) -> Self {
         let content = content.unwrap_or(Content::of(is_count_whole && !content_proved, is_count_whole));
-        Self { all_proved, content, content_proved: content.is_proved(), unproved_round_trips, is_count_whole }
+        Self { all_proved, content, content_proved: content.is_proved(), speed, unproved_round_trips, is_count_whole }
     }
 }
 

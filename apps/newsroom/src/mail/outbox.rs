@@ -410,7 +410,7 @@ impl<'a> Outbox<'a> {
             if let State::Stored { facts, support, .. } = &mut item.state {
                 // The log may have lost or pruned the very receipt that she saw.
                 let is_exposed = attempts.is_exposed || attempts.is_partial && facts.content == Content::NotProved;
-                *facts = Facts::of(&Attempts { is_exposed, ..attempts });
+                *facts = Facts::of(&Attempts { is_exposed, ..attempts }, grounds.speed);
                 *support = Some(Support { proved_round_trips: attempts.proved, grounds });
             }
         })?;

@@ -62,6 +62,7 @@ fn facts(account: &Account, is_closed: bool) -> Facts {
         all_proved: is_closed && account.is_all_proved(),
         content: account.content,
         content_proved: account.content.is_proved(),
+        speed: account.speed,
         unproved_round_trips: account.unproved_trips,
         is_count_whole: is_closed && account.unknown == 0,
     }

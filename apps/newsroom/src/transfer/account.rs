@@ -2,6 +2,7 @@
 //!
 //! The log counts the earlier attempts, in round trips, each of which is taken to have been full.
 
+use alibi_proof::Speed;
 use alibi_records::receipts::{Attempts, Content, Doubt};
 use alibi_records::word::{Fall, Grounds};
 use alibi_stream::{ENVELOPE_BYTES, PIECE_BYTES};
@@ -26,6 +27,9 @@ pub struct Account {
     /// Whether every byte that anyone could read went by a Proved round trip.
     #[serde(skip)]
     pub content: Content,
+    /// The speed that those round trips all rule out.
+    #[serde(skip)]
+    pub speed: Speed,
     /// Why that is not known, if the log has said.
     #[serde(skip)]
     pub doubt: Option<Doubt>,
@@ -78,6 +82,7 @@ impl Account {
                 .saturating_add(most_bytes(missing)),
             gap,
             content: Content::of(is_exposed, others.is_some() && doubt.is_none()),
+            speed: earlier.map_or(Speed::InFibre, |it| it.grounds.speed.min(tally.speed.unwrap_or(Speed::AtAnySpeed))),
             doubt,
             fall: None,
             unproved_trips: tally.unproved.trips.saturating_add(unproved),

@@ -226,6 +226,7 @@ impl Line {
             tally.pending -= count;
             *if verdict.is_proved() { &mut tally.proved } else { &mut tally.unproved } += count;
             tally.is_overruled |= verdict.reason().is_some_and(|reason| !reason.is_seen_by_the_client());
+            tally.speed = self.0.client.speed();
             tally.last_reason = verdict.reason().or(tally.last_reason);
         });
     }

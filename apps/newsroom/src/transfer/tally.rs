@@ -2,7 +2,7 @@
 
 use std::ops::{Add, AddAssign, SubAssign};
 
-use alibi_proof::Reason;
+use alibi_proof::{Reason, Speed};
 
 /// Round trips, and the user's bytes in them. A byte that travels twice counts twice.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -16,6 +16,8 @@ pub struct Count {
 pub struct Tally {
     /// The log has saved a Proved receipt.
     pub proved: Count,
+    /// The weakest of those.
+    pub speed: Option<Speed>,
     /// By the client's word or the log's.
     pub unproved: Count,
     /// In flight, or waiting for the log.

@@ -13,6 +13,7 @@ use std::time::{Duration, SystemTime};
 
 use alibi_base::Hash;
 use alibi_client::{Bureaus, NoReply, Outlook, Profile, Refusal, Reporter};
+use alibi_proof::Speed;
 use alibi_protocol::service::{Failure, UPLOAD_PORT};
 use alibi_protocol::upload::{Answer, Ask, MARK, Manifest, UploadId, frame, read_frame};
 use alibi_records::item::Origin;
@@ -236,9 +237,13 @@ impl Upload {
     pub async fn earlier(&self, line: &Line) -> Option<Earlier> {
         let asked = (!self.is_first).then_some((self.tag, self.first_day));
         let (findings, own) = timeout(LOG_PATIENCE, line.client().inquire(asked)).await.ok()??;
-        let none = || (self.tag, Attempts::default(), Grounds { anchors: Some(Default::default()), last_day: Day(0) });
-        let (_, attempts, Grounds { anchors, last_day }) = findings.item.unwrap_or_else(none);
-        let grounds = Grounds { anchors: anchors.map(|theirs| &theirs | &own), last_day: last_day.max(findings.today) };
+        let none = Grounds { anchors: Some(Default::default()), last_day: Day(0), speed: Speed::AtAnySpeed };
+        let (_, attempts, theirs) = findings.item.unwrap_or((self.tag, Attempts::default(), none));
+        let grounds = Grounds {
+            anchors: theirs.anchors.map(|theirs| &theirs | &own),
+            last_day: theirs.last_day.max(findings.today),
+            speed: theirs.speed.min(line.client().speed().unwrap_or(theirs.speed)),
+        };
         let disowned = disownings::learn(&self.reporter, findings.disowned).ok()?;
         Some(Earlier { attempts, fall: disowned.and_then(|list| grounds.fall(&list)), grounds })
     }

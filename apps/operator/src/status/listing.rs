@@ -23,6 +23,9 @@ const RELAYS_IN_A_CIRCUIT: usize = 3;
 
 pub type Standings = BTreeMap<PublicKey, Standing>;
 
+/// A millisecond's worth. A timer in the same building adds less, so a site with two anchors reboots with no operator.
+const MOST_WIDENED_M: u32 = 150_000;
+
 #[derive(Serialize)]
 pub struct Listing {
     snapshot: u64,
@@ -61,6 +64,9 @@ struct Anchor {
     radius_m: Option<u32>,
     /// The anchor whose survey is at the root of its disc, if that is a proved one.
     proved_from: Option<String>,
+    /// How much wider that is than its surveyed one.
+    #[serde(skip)]
+    widened_m: u32,
     /// The anchor to which it was too near, if that stopped it.
     stopped_by: Option<String>,
 }
@@ -149,6 +155,8 @@ fn anchors_of(view: &View, surveys: &Surveys) -> Vec<Anchor> {
         steady: why_unsteady(member, surveys).is_none(),
         advice: why_unsteady(member, surveys),
         radius_m: view.anchors.get(&key).and_then(|entry| Some(entry.surveyed()?.radius_m)),
+        widened_m: (view.anchors.get(&key).and_then(|entry| entry.surveyed()).zip(role.surveyed()))
+            .map_or(0, |(listed, surveyed)| listed.radius_m.saturating_sub(surveyed.radius_m)),
         proved_from: view.anchors.get(&key).and_then(|entry| Some(name(entry.root()?.anchor))),
         stopped_by: surveys.get(&key).and_then(|it| it.stopped_by).map(name),
     };
@@ -226,7 +234,15 @@ impl Listing {
             let why = "not registered since the restore, and any that restarted after the copy are out until then";
             Cause::VolunteersUnheard.of(counted(self.unheard, "volunteer relay"), why)
         });
-        self.landmark_problems.iter().cloned().chain(unheard).chain(down).chain(cut_off).chain(full)
+        let wide = self.anchors.iter().filter(|it| it.proved_from.is_some() && it.widened_m > MOST_WIDENED_M);
+        let wide = wide.map(|Anchor { name, key, widened_m, .. }| {
+            let why = format!(
+                "its disc is {} km wider since it rebooted, too wide for some policies: check its place, and `resurvey` it",
+                widened_m / 1000
+            );
+            Cause::PlaceUnconfirmed.of(format!("anchor {name} ({key:?})"), why)
+        });
+        self.landmark_problems.iter().cloned().chain(wide).chain(unheard).chain(down).chain(cut_off).chain(full)
     }
 }
 

@@ -151,7 +151,12 @@ fn it_gives_both_facts_and_each_stages_worst_time_and_fails_after_any_change() {
     };
     let json = certificate(2, |_| {}).to_json();
     let told = holds(format!("\u{feff}{}", json.replace('\n', "\r\n"))).unwrap();
-    let words = ["all content Proved; 4 round trips Unproved", ": 9.000 ms of", ": 31.000 ms of", "ends at the bureau"];
+    let words = [
+        "all content Proved at any speed; 4 round trips Unproved",
+        ": 9.000 ms of",
+        ": 31.000 ms of",
+        "ends at the bureau",
+    ];
     assert!(words.iter().all(|words| told.contains(words)), "{told}");
 
     let (json, mut all): (Value, _) = (from_json(&json).unwrap(), Vec::new());

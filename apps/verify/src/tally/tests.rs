@@ -173,3 +173,65 @@ fn an_item_has_its_content_proved_only_in_an_audit_that_reaches_back_to_its_firs
     assert_eq!([(None, None, Some(1)), (Some(8), Some(8), Some(1)), (None, Some(8), None)].map(proved), [1; 3]);
     assert_eq!([(Some(8), None, Some(1)), (Some(9), Some(8), Some(1)), (None, None, None)].map(proved), [0; 3]);
 }
+
+/// Of one session with a Proved round trip, a gap and no closing count.
+fn audit_cut(context: &Context, tolerance: &str, accepts_proved_content: bool, asked: Option<Policy>) -> Report {
+    let mut question = Question { tolerance: tolerance.parse().unwrap(), policy: asked, ..Question::default() };
+    question.tolerance.accepts_proved_content = accepts_proved_content;
+    let (circuit, mut tally) = (Circuits::default().add(context).unwrap(), Tally::new(question));
+    let (snapshot, measured) =
+        (SnapshotId { number: 1, hash: None }, Ok(Timings::summed(&[3_000, 40_000, 6_000]).into()));
+    tally.receipt(&circuit, Day(1), &Claim { seq: 2, snapshot, lease_age_ms: 0, measured }, Verdict::FORGED, None);
+    tally.report()
+}
+
+#[test]
+fn a_session_that_was_cut_short_fails_with_its_gaps_unless_it_is_tolerated() {
+    let [failed, passed] = ["cut=0,lost=9", "cut=1"].map(|limit| audit_cut(&context(STAGES), limit, false, None));
+    assert_eq!(Vec::from_iter(failed.faults.keys()), [&Fault::Unclosed]);
+    assert_eq!(passed.outcome(), "passed only within a tolerance, with 1 of its sessions cut short");
+    for report in [failed, passed] {
+        assert_eq!(report.to_string().matches("no receipt for number 0 to 1").count(), 1, "{report}");
+    }
+}
+
+#[test]
+fn proved_content_covers_a_cut_session_only_if_its_keys_waited_and_nobody_asks_for_never_twice() {
+    let passes = |first_day: Option<u16>, never_twice, accepts, asked| {
+        let mut context = context(STAGES);
+        (context.session.item, context.session.first_day) = (Some(ItemTag([1; 16])), first_day.map(Day));
+        context.policy.never_twice = never_twice;
+        let report = audit_cut(&context, "lost=1", accepts, asked);
+        assert!(report.cut.count == 1 && report.outcome() != "passed" && report.faults.len() <= 1, "{report}");
+        report.passed()
+    };
+    assert!(passes(Some(1), false, true, None));
+    assert!(!passes(Some(1), false, false, None) && !passes(None, false, true, None));
+    assert!(!passes(Some(1), true, true, None) && !passes(Some(1), false, true, Some(Policy::new([], true))));
+}
+
+#[test]
+fn a_receipt_holds_at_any_speed_only_within_the_wider_margin_of_the_policy_that_is_asked_for() {
+    for asked in [never("CN"), never("IR")] {
+        let (context, speeds) = (context(STAGES), [Speed::AtAnySpeed, Speed::InFibre]);
+        let [first_us, ..] = limits(&context, &asked.at_any_speed());
+        for (over_us, speed) in (0..).zip(speeds) {
+            let report = audit(&context, asked.clone(), Timings::summed(&[first_us + over_us, 23_000, 5_200]).into());
+            assert!(report.passed() && report.speeds == [(speed, 1)].into(), "{report}");
+        }
+    }
+}
+
+#[test]
+fn an_audit_that_requires_echo_takes_no_receipt_that_rests_on_her_clock() {
+    let faults = |timing| {
+        let circuit = Circuits::default().add(&context(Basis::Stages { timing, link: Link::Udp })).unwrap();
+        let mut tally = Tally::new(Question { requires_echo: true, ..Question::default() });
+        let (snapshot, measured) =
+            (SnapshotId { number: 1, hash: None }, Ok(Timings::summed(&[3_000, 30_000, 6_000]).into()));
+        tally.receipt(&circuit, Day(1), &Claim { seq: 0, snapshot, lease_age_ms: 0, measured }, Verdict::FORGED, None);
+        tally.opening_or_closing(&circuit, &Body::Close { count: 1 });
+        Vec::from_iter(tally.report().faults.into_keys())
+    };
+    assert_eq!([Timing::Echo, Timing::Own].map(faults), [vec![], vec![Fault::OwnClock]]);
+}

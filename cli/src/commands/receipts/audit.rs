@@ -35,13 +35,16 @@ pub struct Audit {
     #[arg(long, value_name = "FILE")]
     page: Option<PathBuf>,
     /// Pass with up to this many Unproved round trips of each kind, as in lost=2%,narrow=10. The kinds are lost,
-    /// narrow, long and doubtful. The report and the bundle show it [default: none]
+    /// narrow, long and doubtful, and cut for sessions with no closing count. The report and the bundle show it [default: none]
     #[arg(long, value_name = "KIND=LIMIT,...")]
     tolerate: Option<Tolerance>,
-    /// Pass with any number of Unproved round trips that exposed no content: those of files and other items, under
-    /// never-once alone. The report and the bundle show it
+    /// Pass with any number of Unproved round trips and cut sessions that exposed no content: those of files and other
+    /// items, under never-once alone. The report and the bundle show it
     #[arg(long)]
     accept_proved_content: bool,
+    /// Fail every receipt that rests on its reporter's own clock
+    #[arg(long)]
+    require_echo: bool,
     /// Let a reporter's folder read her own receipts. That goes straight to the log, and not through a circuit
     #[arg(long)]
     show_my_address: bool,
@@ -128,7 +131,7 @@ impl Audit {
         first: Option<Loans>,
     ) -> anyhow::Result<ControlFlow<Report, Loans>> {
         let create = |path: &Option<PathBuf>| path.clone().map(Output::create).transpose();
-        let mut page = create(&self.page)?.map(|out| (Page::new(policy.clone()), out));
+        let mut page = create(&self.page)?.map(|out| (Page::new(policy.clone(), self.require_echo), out));
         let (mut export, bundle) = (create(&self.export)?, create(&self.bundle)?);
 
         let may_wait = first.is_none();
@@ -142,7 +145,7 @@ impl Audit {
         }
         let mut tolerance = self.tolerate.clone().unwrap_or_default();
         tolerance.accepts_proved_content = self.accept_proved_content;
-        let question = Question { scope: reading.scope.clone(), policy, tolerance };
+        let question = Question { scope: reading.scope.clone(), policy, tolerance, requires_echo: self.require_echo };
         let begin = |out| {
             let permit = reading.permit.clone().ok_or(BadInput::new("only an editor seals a bundle; use --export"))?;
             anyhow::Ok(Bundle::begin(out, network, &question, permit)?)

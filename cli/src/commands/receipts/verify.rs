@@ -91,7 +91,7 @@ impl Verify {
         let checked = verify_with(start.chain(rest), trust, later, disowned.as_ref(), cosigners)
             .map_err(|why| files::blame(&self.file, why))?;
 
-        let (out, Checked { proved, unproved, by_released_rule, described, failed, failures, bundle, as_of }) =
+        let (out, Checked { proved, unproved, speeds, by_released_rule, described, failed, failures, bundle, as_of }) =
             (&mut io::stdout().lock(), &checked);
         described.iter().try_for_each(|receipt| writeln!(out, "{receipt}"))?;
         if proved + unproved > described.len() as u64 {
@@ -103,6 +103,9 @@ impl Verify {
             write!(out, " Lines that FAIL: {failed}.")?;
         }
         writeln!(out)?;
+        if *proved > 0 && bundle.is_none() {
+            writeln!(out, "Of those, {}.", alibi_verify::describe_speeds(speeds))?;
+        }
         if *by_released_rule > 0 && bundle.is_none() {
             writeln!(out, "{}.", released_rule(*by_released_rule))?;
         }

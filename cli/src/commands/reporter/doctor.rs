@@ -104,7 +104,7 @@ pub fn town_in_words(reporter: &Reporter) -> Result<String, BadInput> {
 pub fn timing_in_words(timing: Timing) -> &'static str {
     match timing {
         Timing::Own => "own (by this machine's clock)",
-        Timing::Echo => "echo (by the network's clocks, since this machine may be virtual)",
+        Timing::Echo => "echo (by the network's clocks, since this machine may be virtual or you chose that)",
     }
 }
 

@@ -284,7 +284,8 @@ fn facts_in_words(facts: &Facts) -> String {
         Content::NotProved => "not all of its content went",
     };
     let (bound, count) = (if facts.is_count_whole { "" } else { "at least " }, HumanCount(facts.unproved_round_trips));
-    format!("{content} by Proved round trips; Unproved round trips: {bound}{count}")
+    let speed = if facts.content_proved { format!(" ({})", facts.speed) } else { String::new() };
+    format!("{content} by Proved round trips{speed}; Unproved round trips: {bound}{count}")
 }
 
 /// Tells of the outbox's work on standard error.

@@ -135,6 +135,7 @@ impl SettingsArgs {
             max_unproved: self.max_unproved,
             stop_after: self.stop_after,
             steady: None,
+            echo: None,
             start_anywhere: None,
             policy: self.policy.given(saved)?,
         })

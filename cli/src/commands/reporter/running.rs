@@ -43,5 +43,6 @@ pub fn in_words(tally: &Tally) -> String {
     let parts =
         parts.map(|(_, (what, count))| format!("{} {what} ({})", HumanCount(count.trips), DecimalBytes(count.bytes())));
     let reason = tally.last_reason.map(|reason| format!("; last Unproved because {reason}")).unwrap_or_default();
-    format!("Round trips: {}{reason}", parts.collect::<Vec<_>>().join(", "))
+    let speed = tally.speed.map(|speed| format!("; the proofs hold {speed}")).unwrap_or_default();
+    format!("Round trips: {}{speed}{reason}", parts.collect::<Vec<_>>().join(", "))
 }

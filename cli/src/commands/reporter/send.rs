@@ -160,8 +160,12 @@ async fn follow(client: &Client, trip: Trip, has_choice: bool, is_for_inbox: boo
             (if verdict.is_proved() { "proved" } else { "unproved" }, saved.map(|(id, _)| id.to_string()));
         json.note(json!({ "verdict": word, "reason": verdict.reason(), "saved": saved.is_some(), "receipt": receipt }));
     }
+    let speed = client.speed().unwrap_or_default();
+    if saved.map(|(_, verdict)| verdict).or(verdict).is_some_and(Verdict::is_proved) {
+        json.note(json!({ "speed": speed }));
+    }
     match (saved, &closed) {
-        (Some((id, Verdict::Proved { .. })), _) => eprintln!("Proved and saved: receipt {id}"),
+        (Some((id, Verdict::Proved { .. })), _) => eprintln!("Proved and saved: receipt {id} ({speed})"),
         (Some((id, Verdict::Unproved(reason))), _) => eprintln!("Unproved and saved: receipt {id} ({reason})"),
         (None, _) => {}
     }

@@ -152,6 +152,8 @@ fn tell_count(account: &Account, others: Option<Attempts>, json: &Json) {
     others.iter().for_each(|_| earlier["is_unanswered"] = false.into());
     json.note(json!({ "bytes": bytes, "earlier": earlier }));
     json.note(json!({ "content": account.content, "content_proved": account.content.is_proved() }));
+    let speed = account.speed;
+    json.note(json!({ "speed": account.content.is_proved().then_some(speed) }));
     json.note(json!({ "unproved_round_trips": account.unproved_trips }));
     let Attempts { sessions, proved, unproved, missing, .. } = others.unwrap_or_default();
     if sessions > 0 {
@@ -176,10 +178,10 @@ fn tell_count(account: &Account, others: Option<Attempts>, json: &Json) {
         eprintln!("Up to {unknown} more have no known verdict; an editor's audit shows their receipts");
     }
     match (account.content, account.is_all_proved()) {
-        (Content::Proved, true) => eprintln!("All of its content went by Proved round trips"),
+        (Content::Proved, true) => eprintln!("All of its content went by Proved round trips ({speed})"),
         (Content::Proved, false) => eprintln!(
-            "All of its content went by Proved round trips. The others may have crossed a forbidden country, but their \
-             pieces' keys never left this machine. The option --accept-proved-content accepts that, here and in an audit"
+            "All of its content went by Proved round trips ({speed}). The others may have crossed a forbidden country, but \
+             their pieces' keys never left this machine. The option --accept-proved-content accepts that, here and in an audit"
         ),
         (Content::NotKnown, _) => eprintln!(
             "Some of its content may have gone by Unproved round trips: that is not known{}",

@@ -62,6 +62,12 @@ pub struct Defaults {
     /// Take that statement back
     #[arg(long, conflicts_with = "steady")]
     no_steady: bool,
+    /// Have the network's clocks time every round trip, so that no proof rests on this machine's. Messages take longer
+    #[arg(long, conflicts_with = "steady")]
+    echo: bool,
+    /// Use this machine's clock again, if it is steady
+    #[arg(long, conflicts_with = "echo")]
+    no_echo: bool,
     /// Let a relay in a forbidden region see your address, if you know no other. It gets no payload
     #[arg(long)]
     start_anywhere: bool,
@@ -74,6 +80,7 @@ impl Defaults {
     fn given(&self, saved: &Settings) -> Result<Settings, BadInput> {
         Ok(Settings {
             steady: (self.steady || self.no_steady).then_some(self.steady),
+            echo: (self.echo || self.no_echo).then_some(self.echo),
             start_anywhere: (self.start_anywhere || self.no_start_anywhere).then_some(self.start_anywhere),
             ..self.settings.given(saved)?
         })
@@ -176,7 +183,7 @@ pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {
         }
         reporter.change_settings(|saved| Ok(asked.given(saved)?.over(saved)))?;
     }
-    let Settings { bureau, max_unproved, stop_after, steady, start_anywhere, policy } = &reporter.settings;
+    let Settings { bureau, max_unproved, stop_after, steady, echo, start_anywhere, policy } = &reporter.settings;
     let bureau = bureau.clone().unwrap_or_else(|| Bureaus::Any.to_string());
     writeln!(stdout(), "Your key, which an editor gives to --reporter: {}", reporter.identity.public())?;
     writeln!(stdout(), "Bureau: {bureau}")?;
@@ -188,6 +195,9 @@ pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {
     }
     if *start_anywhere == Some(true) {
         writeln!(stdout(), "Start anywhere: a relay in a forbidden region may see your address")?;
+    }
+    if *echo == Some(true) {
+        writeln!(stdout(), "Timing: echo, so no proof rests on this machine's clock; --no-echo takes that back")?;
     }
     if *steady == Some(true) {
         writeln!(stdout(), "Steady: you have stated that nothing pauses, snapshots or migrates this machine")?;

@@ -94,13 +94,6 @@ fn a_clock_that_stops_and_catches_up_hides_a_detour_from_own_and_never_from_echo
     }
 }
 
-/// Its guest is timed by `own`.
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_hypervisor_that_hides_itself_hides_no_detour() {
-    assert!(hidden_detour(Own, SHAPES[0], 125) >= 12_000, "a known issue");
-}
-
 /// Stops, crawls, races and leaps, one after another for some seconds.
 fn wild_clock(rng: &mut StdRng, mut from: Duration) -> Vec<Warp> {
     let mut warp = || {

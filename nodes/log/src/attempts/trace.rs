@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use alibi_proof::Verdict;
 use alibi_records::receipts::{Attempts, Body, Day, Doubt, SessionId, UNKNOWN_COUNT};
-use alibi_records::word::{Grounds, Word};
+use alibi_records::word::{Grounds, Word, Worst};
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
@@ -127,9 +127,10 @@ impl Trace {
 
     /// Wherever the verdict is in doubt, so is which anchors timed the item.
     pub fn grounds(&self) -> Grounds {
-        let Evidence { rests_on, days, .. } = &self.evidence;
+        let Evidence { rests_on, days, terms, circuits, left_out } = &self.evidence;
+        let speed = terms.first().map(|(_, policy)| Worst::speed(circuits, *left_out, policy)).unwrap_or_default();
         match days.filter(|_| self.total().doubt.is_none() && rests_on.len() <= Word::MOST_ANCHORS) {
-            Some((_, last_day)) => Grounds { anchors: Some(rests_on.clone()), last_day },
+            Some((_, last_day)) => Grounds { anchors: Some(rests_on.clone()), last_day, speed },
             None => Grounds::UNKNOWN,
         }
     }
@@ -157,7 +158,7 @@ mod tests {
     use alibi_proof::{Reason, Timing, Timings};
     use alibi_records::receipts::{Claim, Content, Link};
     use alibi_records::snapshot::SnapshotId;
-    use alibi_records::word::{Way, Worst};
+    use alibi_records::word::Way;
 
     use super::*;
 

@@ -76,7 +76,7 @@ pub(super) fn news(event: Event) -> Option<What> {
         Event::Ended { tag, last_payload, verdict, cells, retry, .. } => {
             What::Ended { tag, last_payload_ns: last_payload.raw_ns, verdict, cells, retry }
         }
-        Event::Saved { id, verdict, tag } => What::Saved { id, verdict, restarted: tag.is_none() },
+        Event::Saved { id, verdict, tag, .. } => What::Saved { id, verdict, restarted: tag.is_none() },
         Event::Ready(_) | Event::Blocked(_) => What::Settled,
         Event::Replied { tag, .. } => What::Replied { tag, intact: false },
         Event::Bell { .. } | Event::Findings(..) | Event::Forecast(_) | Event::Flow(_) | Event::Closed => {

@@ -68,7 +68,7 @@ impl Sim {
                 }
                 Event::Ended { tag, retry, .. } => trips.entry(tag).or_default().retry = retry,
                 Event::Counted { tag } => assert!(trips.entry(tag).or_default().counted.replace(number).is_none()),
-                Event::Saved { tag: Some(tag), id, verdict } => {
+                Event::Saved { tag: Some(tag), id, verdict, .. } => {
                     let (trip, (claim, logged)) = (trips.entry(tag).or_default(), self.bureau.receipts[&id]);
                     assert_eq!((logged, claim.snapshot.number), (verdict, trip.sent.unwrap().snapshot));
                     assert!(verdict.is_proved() != trip.counted.is_some());
