@@ -30,6 +30,7 @@ const READ_TIME: Duration = Duration::from_secs(5);
 const CHANGE_PATIENCE: Duration = Duration::from_secs(30);
 const ASK_TIME: Duration = Duration::from_secs(3);
 const JOIN_POLL: Duration = Duration::from_millis(200);
+const STAYING_TIME: Duration = Duration::from_secs(5);
 const MOST_SKEW: Duration = Duration::from_secs(24 * 3600);
 const DRAFT: &str = "witnesses";
 const NO_QUORUM: &str = "too few witnesses answer: start those that `alibi status` names, or if their disks are lost, \
@@ -288,7 +289,7 @@ impl Session {
     /// Waits until they serve in the set in force. It then notes that in `network.toml`, and retires the home of one that
     /// they have replaced.
     pub async fn await_witnesses(&self, named: &Named, patience: Duration) -> anyhow::Result<()> {
-        let deadline = Instant::now() + patience;
+        let (deadline, mut joined) = (Instant::now() + patience, None);
         loop {
             let witnesses = Witnesses::new(&self.node, &Network::of(self.folder.home())?)?;
             let (reading, answers) = tokio::join!(witnesses.read_all(ASK_TIME), witnesses.each(ASK_TIME));
@@ -304,7 +305,14 @@ impl Session {
             drop(folder);
             let answer = |peer: &Peer| answers.iter().find(|answer| answer.witness == peer.key);
             let serves = |it: &Answer| it.standing.serves() && Some(&it.standing.set) == in_force.as_ref();
-            let Some(late) = named.new.iter().find(|peer| !answer(peer).is_some_and(serves)) else { return Ok(()) };
+            let Some(late) = named.new.iter().find(|peer| !answer(peer).is_some_and(serves)) else {
+                // Those that stay join a moment later. One that does not is for `status` to name.
+                if answers.iter().all(serves) || joined.get_or_insert_with(Instant::now).elapsed() > STAYING_TIME {
+                    return Ok(());
+                }
+                sleep(JOIN_POLL).await;
+                continue;
+            };
             // Only a new witness begins a change, so this one has run. Whether its disk is lost too, only the operator knows.
             let has_run = |set: &WitnessSet| {
                 set.has(&late.key) && (set.members.len() == set.previous.len() || set.previous.contains(late))

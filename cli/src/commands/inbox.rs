@@ -138,7 +138,7 @@ impl Task {
                 let found = match (lost.names.len(), lost.may_be_more) {
                     (0, false) => None,
                     (0, true) => {
-                        Some("items may be lost, but neither the roll nor the directory has their names".into())
+                        Some("items may be lost, but neither the roll nor the witnesses have their names".into())
                     }
                     (_, false) => Some(format!("{items_are} lost")),
                     (_, true) => Some(format!("at least {items_are} lost, and this list may not be whole")),

@@ -178,13 +178,12 @@ fn a_restore_of_the_directory_hides_no_loss_of_a_bureaus_disks() {
 }
 
 /// Stores items, moves the roll to `roll` and restores the directory from before them. The endpoint is left stopped.
-fn bureau_that_cannot_name_its_items() -> (Bureau, [String; 19]) {
+fn bureau_with_no_roll_and_an_old_directory() -> (Bureau, [String; 19]) {
     let mut bureau = Bureau::new();
     bureau.start_inbox(&[]);
     let network = &mut bureau.network;
     network.join("ana");
     network.run(&["admin", "backup", "backup"]).ok();
-    // That is more than the witnesses keep marks of.
     let names = [(); 19].map(|()| {
         eventually("a message is stored", || {
             let ran = network.run(&["send", "news", "--home", "ana"]);
@@ -193,7 +192,7 @@ fn bureau_that_cannot_name_its_items() -> (Bureau, [String; 19]) {
         })
     });
     network.kill("endpoint-7400");
-    // A try that was not answered may have reached only the directory. This puts it on the roll.
+    // A try that was not answered may have reached only the witnesses. This puts it on the roll.
     eventually("the roll is called", || Some(bureau.lost(&[])).filter(|ran| ran.code == Some(0)).ok_or(()));
     let network = &mut bureau.network;
     let roll = network.home_of("endpoint-7400").join("data/stored");
@@ -204,6 +203,7 @@ fn bureau_that_cannot_name_its_items() -> (Bureau, [String; 19]) {
     }
     let told = network.run(&["admin", "restore", "backup", "--group", "directory"]).ok();
     network.start_listed(&told);
+    eventually("the directory", || network.run(&["admin", "members"]).code.filter(|code| *code == 0).ok_or(()));
     (bureau, names)
 }
 
@@ -219,13 +219,19 @@ fn lost(bureau: &Bureau) -> Ran {
 }
 
 #[test]
-fn items_that_outlast_an_accepted_gap_are_listed_when_they_are_lost_later() {
-    let (mut bureau, [gone, names @ ..]) = bureau_that_cannot_name_its_items();
-    // Stores that had every item would close the gap.
+fn new_witnesses_leave_the_items_unknown_and_those_that_outlast_the_acceptance_are_listed_when_they_are_lost_later() {
+    let (mut bureau, [gone, names @ ..]) = bureau_with_no_roll_and_an_old_directory();
+    let network = &mut bureau.network;
+    network.kill(crate::common::WITNESS);
+    let told = network.run(&["admin", "found-witnesses"]).ok();
+    network.start_listed(&told);
     bureau.network.kill("inbox");
     ["inbox", "inbox/kept"].iter().for_each(|it| fs::remove_file(bureau.network.path(it).join(&gone)).unwrap());
     bureau.start_inbox(&[]);
     eventually("a gap", || bureau.lost(&[]).err.find("items may be lost").ok_or(()));
+    bureau.network.start_node("endpoint-7400");
+    ["that it cannot name", "items_unknown"].iter().for_each(|words| bureau.await_problem(words));
+    bureau.network.kill("endpoint-7400");
     eventually("it is accepted", || bureau.lost(&["--accept"]).code.filter(|code| *code == 0).ok_or(()));
     lose_the_store(&mut bureau);
     let named = lost(&bureau);
@@ -239,22 +245,19 @@ fn items_that_outlast_an_accepted_gap_are_listed_when_they_are_lost_later() {
 }
 
 #[test]
-fn after_a_restore_of_the_directory_a_list_of_lost_items_is_whole_or_says_that_it_may_not_be() {
-    let (mut bureau, names) = bureau_that_cannot_name_its_items();
+fn after_a_restore_of_the_directory_a_lost_roll_raises_no_alarm_and_a_list_of_lost_items_is_whole() {
+    let (mut bureau, names) = bureau_with_no_roll_and_an_old_directory();
     let roll = bureau.network.home_of("endpoint-7400").join("data/stored");
+    bureau.lost(&[]).ok();
+    fs::remove_file(&roll).unwrap();
     lose_the_store(&mut bureau);
-    let part = lost(&bureau);
-    assert!(part.code == Some(1) && part.err.contains("may not be whole"), "{part:?}");
-    bureau.network.start_node("endpoint-7400");
-    ["that it cannot name", "items_unknown"].iter().for_each(|words| bureau.await_problem(words));
+    let marked = lost(&bureau);
+    let is_marked = |name: &String| marked.out.contains(&Name::of_mark(Name::at(name).unwrap().mark()).to_string());
+    assert!(names.iter().all(is_marked) && !marked.err.contains("may not"), "{marked:?}");
 
-    bureau.network.kill("endpoint-7400");
     fs::rename(bureau.network.path("roll"), &roll).unwrap();
     let whole = lost(&bureau);
     assert!(names.iter().all(|name| whole.out.contains(name)) && !whole.err.contains("may not"), "{whole:?}");
-    fs::remove_file(&roll).unwrap();
-    let marked = lost(&bureau);
-    assert!(marked.out.lines().count() >= names.len() && !marked.err.contains("may not"), "{marked:?}");
 }
 
 #[test]

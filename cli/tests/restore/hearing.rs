@@ -1,7 +1,9 @@
 //! Whoever has seen more than the old disks hold is heard, and an audit names those whom it could not ask.
 
 use std::fs;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
+
+use alibi_records::receipts::Day;
 
 use crate::common::stalls::was_delayed_since;
 use crate::common::{Network, PLACE, Ran, WITNESS, echo_service, eventually};
@@ -232,19 +234,30 @@ fn an_audit_and_its_bundle_name_a_bureau_that_was_not_heard() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_audit_names_a_revoked_bureau_that_was_not_heard() {
-    let (mut network, ..) = add_a_bureau_after_copying(&[]);
+fn an_audit_of_its_days_names_a_revoked_bureau_until_that_is_heard_even_after_a_restore() {
+    let (mut network, old, _) = add_a_bureau_after_copying(&["directory"]);
     let unheard = "whether bureau \"new\" knows of a loss";
     network.kill(NEW_ENDPOINT);
-    let names_it = |network: &Network| network.run(&AUDIT).out.contains(unheard);
-    eventually("an audit names it", || names_it(&network).then_some(()).ok_or(()));
+    network.copy(&network.home_of(NEW_ENDPOINT), "revoked");
+    let names_it = |network: &Network| network.run(&AUDIT).ok().contains(unheard);
+    assert!(names_it(&network));
     network.run(&["admin", "revoke", "new"]).ok();
-    // The shard may take a while to hear of that.
-    let deadline = Instant::now() + Duration::from_secs(60);
-    while Instant::now() < deadline {
-        assert!(names_it(&network), "a known issue");
-    }
+    // An audit waits for no bureau once the shard has heard of that.
+    let later = Day(Day::of(SystemTime::now()).0 + 3).to_string();
+    eventually("a later day's audit names nobody", || {
+        assert!(names_it(&network));
+        let audit = network.run(&[&AUDIT[..], &["--from", &later]].concat());
+        (audit.out.contains("no receipts") && !audit.out.contains(unheard)).then_some(()).ok_or(audit)
+    });
+    assert!(names_it(&network));
+
+    network.roll_back(&old);
+    let copy = network.stop("directory").remove(0);
+    network.restore(&[network.home_of(&copy).to_str().unwrap()]);
+    network.await_directory();
+    assert!(names_it(&network));
+    network.spawn("revoked", &["endpoint", "--home", "revoked"]);
+    eventually("it is heard", || (!names_it(&network)).then_some(()).ok_or(()));
 }
 
 #[tokio::test]

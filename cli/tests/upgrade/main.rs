@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod items;
+mod marks;
 mod mixing;
 mod opening;
 mod storing;

@@ -123,7 +123,7 @@ impl Admin {
     /// Brings up a group whose replicas are waiting for a peer that is gone for good, and removes that peer.
     ///
     /// The peer's disk counts as lost. If another disk is old as well, what only those two held is lost with them, and
-    /// the group stays down if the witnesses hold any of that.
+    /// the group stays down if the witnesses hold any of that. Otherwise it records that it may have lost some.
     pub async fn force_without(&self, dead: &[PublicKey]) -> Result<(), AdminError> {
         self.stop_waiting_for(dead).await?;
         for &key in dead {
@@ -134,7 +134,9 @@ impl Admin {
 
     /// The first half of that. The group removes them by itself, once it has a leader.
     pub async fn stop_waiting_for(&self, dead: &[PublicKey]) -> Result<(), AdminError> {
-        let live: Vec<_> = self.status().await.into_iter().filter(|(_, status)| status.is_ok()).collect();
+        let mut live: Vec<_> = self.status().await.into_iter().filter(|(_, status)| status.is_ok()).collect();
+        // Only a leader can tell that nothing is lost by this.
+        live.sort_by_key(|(_, status)| !status.as_ref().is_ok_and(|it| it.phase == Phase::Leading));
         if let Some((alive, _)) = live.iter().find(|(peer, _)| dead.contains(&peer.key)) {
             return Err(AdminError::Refused(format!("{} is not dead: it answers", alive.address)));
         }

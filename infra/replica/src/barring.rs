@@ -3,6 +3,9 @@
 //! Its removal cannot be committed while the others wait, so it is *barred* in the register. Its disk then counts as
 //! lost. The others refuse its messages before they give the reports that count, so it can commit nothing that those
 //! lack. The next leader removes it, and its key never returns in that epoch.
+//!
+//! If the barred and one more voter are a majority, that one's old disk would hide what only they had committed. Nothing
+//! shows whether its disk is old, so the group then records that it may have lost commands.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,14 +15,15 @@ use alibi_base::{Peer, PublicKey};
 use alibi_records::witness::Held;
 use alibi_rpc::Call;
 use futures_util::future::join_all;
+use openraft::async_runtime::watch::WatchReceiver;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::changing::{Change, Edit};
 use crate::member::Member;
-use crate::raft;
 use crate::recovery::{ASK_TIMEOUT, Electorate};
 use crate::report::{Ask, HasQuorum, Reaches, Report};
+use crate::{Unavailable, raft};
 
 /// The fewest voters of which one is barred unasked. One more disk may then be lost.
 const FEWEST_VOTERS: usize = 5;
@@ -114,7 +118,37 @@ impl Member {
         }
         let mut known = self.roll.to_pass_on(held.epoch);
         known.barred.extend(voters.iter().map(|voter| voter.key).filter(|key| dead.contains(key)));
+        // A leader that a majority follows just now has all that was committed.
+        if self.is_caught_up() && self.read_index().await.is_ok() {
+            self.answered_for.lock().await.extend(&known.barred);
+        }
         self.register.bar(&known, BAR_TIMEOUT).await.map(|held| held.barred).map_err(|why| why.to_string())
+    }
+
+    /// As leader, before any read and any removal: commits the machine's [record](crate::Machine::doubt), if one is due.
+    pub async fn answer_for_the_barred(&self) -> Result<(), Unavailable> {
+        let barred = self.roll.epoch().map(|epoch| self.roll.barred(epoch)).unwrap_or_default();
+        if barred.is_empty() {
+            return Ok(());
+        }
+        let (raft, mut answered_for) = (self.raft()?, self.answered_for.lock().await);
+        if !barred.is_subset(&answered_for) {
+            self.own_term()?;
+            let sets = raft::sets(&raft.server_metrics().borrow_watched().membership_config);
+            let may_hide = |set: &Vec<Peer>| {
+                let lost = set.iter().filter(|voter| barred.contains(&voter.key)).count();
+                lost > 0 && 2 * (lost + 1) > set.len()
+            };
+            if sets.iter().any(may_hide)
+                && let Some(command) = self.state.inspect(|it, _, _| it.confession()).ok_or(Unavailable::CatchingUp)?
+            {
+                let written = timeout(BAR_TIMEOUT, raft.client_write(raft::Command(command.into()))).await;
+                written.ok().and_then(Result::ok).ok_or(Unavailable::NoQuorum)?;
+                tracing::warn!("replicas were forced out, so the group may have lost what only they had");
+            }
+            *answered_for = barred;
+        }
+        Ok(())
     }
 
     /// As leader.
@@ -124,7 +158,9 @@ impl Member {
             let (Some(epoch), Ok(_), members) = (self.roll.epoch(), self.own_term(), self.state.members()) else {
                 continue;
             };
-            if let Some(barred) = raft::nodes(&members).find(|peer| self.roll.is_barred(epoch, &peer.key)) {
+            if let Some(barred) = raft::nodes(&members).find(|peer| self.roll.is_barred(epoch, &peer.key))
+                && self.answer_for_the_barred().await.is_ok()
+            {
                 let _ = self.change(Change { edit: Edit::Remove(barred.key), expected: *members.log_id() }).await;
             }
         }

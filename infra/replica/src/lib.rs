@@ -35,6 +35,7 @@ mod round_queue;
 mod rounds;
 mod settling;
 mod skipping;
+mod slowness;
 mod source;
 mod state;
 mod status;

@@ -45,4 +45,10 @@ pub trait Machine: Send + Sync + Sized + 'static {
     fn own_up(&self, _head: &[u8]) -> io::Result<Option<Self::Command>> {
         Ok(None)
     }
+
+    /// For a group that may have lost its last commands, though none that was witnessed: the command that records that.
+    /// It may be committed more than once. A service that confirms only what is witnessed needs none.
+    fn doubt(&self) -> Option<Self::Command> {
+        None
+    }
 }

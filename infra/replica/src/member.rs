@@ -1,5 +1,6 @@
 //! One replica's parts, whatever its machine, and its way from a folder to a place in the group.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -26,6 +27,7 @@ use crate::recovery::{ASK_AGAIN, Survey};
 use crate::report::Report;
 use crate::roll::Roll;
 use crate::round_queue::Rounds;
+use crate::slowness::Lag;
 use crate::state::{Opener, Raft, State};
 use crate::store::disk::Disk;
 use crate::store::manifest::Manifest;
@@ -54,6 +56,9 @@ pub(crate) struct Member {
     pub leadership: watch::Sender<Leadership>,
     pub backing: Arc<Backing>,
     pub fitness: Arc<Fitness>,
+    pub lag: Lag,
+    /// The barred replicas whose loss the group has answered for, as far as this process knows.
+    pub answered_for: tokio::sync::Mutex<BTreeSet<PublicKey>>,
     /// When a leader last reached this replica.
     pub heard: Mutex<Instant>,
     /// Changes when this replica must stop, since [the register](crate::watching) shows it to be out of its group.
@@ -120,6 +125,8 @@ impl Member {
             rounds: Rounds::new(),
             leadership: watch::Sender::default(),
             backing: Arc::default(),
+            lag: Lag::default(),
+            answered_for: Default::default(),
             heard: Instant::now().into(),
             recalled: watch::Sender::default(),
             changing: ().into(),
@@ -330,6 +337,7 @@ impl Member {
 
     /// As leader, confirms with a majority how many entries a read must see.
     pub async fn read_index(&self) -> Result<u64, Unavailable> {
+        self.answer_for_the_barred().await?;
         let confirmed = timeout(READ_TIMEOUT, self.raft()?.get_read_linearizer(ReadPolicy::ReadIndex)).await;
         let linearizer = confirmed.map_err(|_| Unavailable::NoQuorum)?.map_err(|_| self.redirect())?;
         Ok(linearizer.read_log_id().index() + 1)

@@ -17,6 +17,7 @@ use crate::raft::{LogId, Types};
 use crate::rejoining::Rejoin;
 use crate::report::{Ask, HasQuorum, Reaches};
 use crate::skipping::LastSave;
+use crate::slowness::GetLag;
 use crate::transfer::{Copy, Fetch};
 use crate::{Unavailable, state};
 
@@ -55,6 +56,7 @@ impl Member {
         self.serve_within(members, async |member, _, canvass| member.vote(canvass).await);
         self.serve_within(members, async |member, caller, install| member.install(caller, install).await);
         self.serve_within(members, async |member, _, HandOver(request)| member.take_over(request).await);
+        self.serve_within(members, async |member, _, GetLag| member.lag_as_heir());
         self.serve(members, async |member, _, Rejoin| member.let_rejoin().await);
         self.serve_within(members, async |member, _, ReadIndex| member.read_index().await);
         self.serve_within(members, async |member, _, LastSynced| member.last_synced());

@@ -35,6 +35,7 @@ pub(crate) trait AnyMachine: Any + Send + Sync {
     fn account(&self) -> Vec<u8>;
     fn extends(&self, head: &[u8]) -> io::Result<bool>;
     fn admission(&self, head: &[u8]) -> io::Result<Option<Vec<u8>>>;
+    fn confession(&self) -> Option<Vec<u8>>;
 }
 
 impl<M: Machine> AnyMachine for M {
@@ -58,6 +59,10 @@ impl<M: Machine> AnyMachine for M {
 
     fn admission(&self, head: &[u8]) -> io::Result<Option<Vec<u8>>> {
         Ok(self.own_up(head)?.map(|command| codec::encode(&command)))
+    }
+
+    fn confession(&self) -> Option<Vec<u8>> {
+        self.doubt().map(|command| codec::encode(&command))
     }
 }
 

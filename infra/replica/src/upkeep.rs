@@ -64,6 +64,7 @@ impl Member {
                     self.catch_up(),
                     self.hand_over_when_unfit(raft),
                     self.hand_over_when_unreachable(raft),
+                    self.hand_over_when_slow(raft),
                     self.witness_unasked(),
                     self.keep_pulse(raft),
                     self.remove_the_barred(),

@@ -36,7 +36,7 @@ impl Member {
     pub async fn watch_register(self: &Arc<Self>) {
         loop {
             let asked = Instant::now();
-            match self.register.read(READ_TIMEOUT).await {
+            match self.lag.witnesses.time(self.register.read(READ_TIMEOUT)).await {
                 Ok(reading) => self.heed(asked, reading).await,
                 Err(error) => {
                     if self.roll.reaches_witnesses() {

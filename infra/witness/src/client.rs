@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use alibi_base::{BadInput, Home, Identity, Peer};
 use alibi_records::Network;
-use alibi_records::receipts::{ItemMark, SessionId};
 use alibi_records::witness::{Answer, Epoch, GroupName, Held, Move, Question, Reading, WitnessSet};
 use alibi_rpc::Node;
 use futures_util::future::join_all;
@@ -15,7 +14,6 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use crate::calls::{Outcome, Pass, Read, Write, Written};
-use crate::items::Recall;
 use crate::quorum::{Reply, Sets};
 use crate::{Error, REREAD_EVERY};
 
@@ -70,24 +68,6 @@ impl Witnesses {
 
     pub async fn read(&self, group: GroupName, timeout: Duration) -> Result<Reading, Error> {
         self.read_whole_moves(Some(group), timeout).await
-    }
-
-    /// Every attempt at an item that the set in force has confirmed, and that set.
-    pub async fn attempts_at(
-        &self,
-        mark: ItemMark,
-        timeout: Duration,
-    ) -> Result<(WitnessSet, BTreeSet<SessionId>), Error> {
-        let node = self.node.clone();
-        let recall = move |peer| {
-            let node = node.clone();
-            async move {
-                let answer = node.call(peer, &Recall(mark), timeout).await;
-                answer.map_or_else(|why| (None, Err(why.to_string())), |(standing, found)| (Some(standing), Ok(found)))
-            }
-        };
-        let (set, found) = self.gather(timeout, recall).await?;
-        Ok((set, found.into_iter().flatten().collect()))
     }
 
     /// Asks each witness of the newest set once.

@@ -17,13 +17,13 @@ use alibi_base::Peer;
 use alibi_records::witness::{Answer, Question, Standing, WitnessSet};
 use alibi_rpc::Node;
 use futures_util::StreamExt;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::Read;
 use crate::election::{Ballot, Vote};
-use crate::items::Items;
+use crate::notebook::Notebook;
 use crate::registers::Registers;
 use crate::store::Store;
 
@@ -46,21 +46,33 @@ pub(crate) async fn announce(node: Node, store: Arc<Store<Registers>>, supersede
     }
 }
 
-pub(crate) async fn keep_in_step(node: Node, store: Arc<Store<Registers>>, items: Arc<Items>) {
+/// Fills in the notes that this witness has missed or lost. So a change of the set finds few left to copy.
+pub(crate) async fn share_notes(node: Node, store: Arc<Store<Registers>>, notes: Arc<Notebook>) {
+    loop {
+        sleep(ANNOUNCE_EVERY).await;
+        let standing = store.with(|registers| registers.standing.clone()).await;
+        if let Some(Standing { set, .. }) = standing.ok().filter(Standing::serves) {
+            let others = set.members.iter().filter(|other| other.key != node.peer().key);
+            join_all(others.map(|other| timeout(ASK_TIMEOUT, notes.copy(&node, &set, *other)))).await;
+        }
+    }
+}
+
+pub(crate) async fn keep_in_step(node: Node, store: Arc<Store<Registers>>, notes: Arc<Notebook>) {
     let (mut compared, mut round) = (Instant::now(), 0);
     loop {
         let step = async {
             let standing = store.with(|registers| registers.standing.clone()).await?;
             let Standing { set, .. } = &standing;
-            let (own, is_due) = (node.peer().key, compared.elapsed() >= ANNOUNCE_EVERY);
-            if !standing.serves() && is_due && set.previous.iter().any(|peer| peer.key == own) {
+            let own = node.peer().key;
+            // Looking for a rival waits for every old witness, dead ones too, so joining comes first.
+            let serves = standing.serves()
+                || set.has(&own)
+                    && (standing.copied.is_some() || prepare(&node, &store, &notes, set, &mut round).await?)
+                    && join(&node, &store, &notes, set).await?;
+            if !serves && compared.elapsed() >= ANNOUNCE_EVERY && set.previous.iter().any(|peer| peer.key == own) {
                 yield_to_rival(&node, &store, &standing).await?;
                 compared = Instant::now();
-            } else if !standing.serves()
-                && set.has(&own)
-                && (standing.copied.is_some() || prepare(&node, &store, &items, set, &mut round).await?)
-            {
-                join(&node, &store, &items, set).await?;
             }
             io::Result::Ok(())
         };
@@ -76,7 +88,7 @@ pub(crate) async fn keep_in_step(node: Node, store: Arc<Store<Registers>>, items
 async fn prepare(
     node: &Node,
     store: &Arc<Store<Registers>>,
-    items: &Arc<Items>,
+    notes: &Arc<Notebook>,
     set: &WitnessSet,
     round: &mut u64,
 ) -> io::Result<bool> {
@@ -85,7 +97,7 @@ async fn prepare(
     if !is_chosen && count(&set.previous, &answers, |it| it.set.generation >= set.generation) > 0 {
         return Err(io::Error::other("another change of the witnesses came first, so this witness will never serve"));
     }
-    copy(node, store, items, set, answers).await?;
+    copy(node, store, notes, set, answers).await?;
     if is_chosen {
         return Ok(true);
     }
@@ -117,9 +129,10 @@ async fn elect(node: &Node, set: &WitnessSet, round: &mut u64) -> Option<Witness
     accept
 }
 
-async fn join(node: &Node, store: &Arc<Store<Registers>>, items: &Arc<Items>, set: &WitnessSet) -> io::Result<()> {
-    let Some(answers) = ask(node, set, true, |answers| is_whole(set, answers)).await else { return Ok(()) };
-    copy(node, store, items, set, answers).await?;
+/// Returns whether it could.
+async fn join(node: &Node, store: &Arc<Store<Registers>>, notes: &Arc<Notebook>, set: &WitnessSet) -> io::Result<bool> {
+    let Some(answers) = ask(node, set, true, |answers| is_whole(set, answers)).await else { return Ok(false) };
+    copy(node, store, notes, set, answers).await?;
     let finish = |standing: &mut Standing| {
         if standing.set.founded == set.founded {
             standing.copied = Some(set.generation);
@@ -127,7 +140,7 @@ async fn join(node: &Node, store: &Arc<Store<Registers>>, items: &Arc<Items>, se
     };
     store.with(|registers| finish(&mut registers.standing)).await?;
     tracing::info!(generation = set.generation, "this witness has copied the registers, and serves the new set");
-    Ok(())
+    Ok(true)
 }
 
 fn count(of: &[Peer], answers: &[Answer], counts: impl Fn(&Standing) -> bool) -> usize {
@@ -185,27 +198,29 @@ fn winner(set: &WitnessSet, answers: &[Answer]) -> Option<WitnessSet> {
 async fn copy(
     node: &Node,
     store: &Arc<Store<Registers>>,
-    items: &Arc<Items>,
+    notes: &Arc<Notebook>,
     set: &WitnessSet,
     answers: Vec<Answer>,
 ) -> io::Result<()> {
     let has_answered = |peer: &&Peer| peer.key != node.peer().key && answers.iter().any(|it| it.witness == peer.key);
-    for other in BTreeSet::from_iter(set.members.iter().chain(&set.previous).filter(has_answered)) {
-        items.copy(node, set, *other).await?;
-    }
+    let others = BTreeSet::from_iter(set.members.iter().chain(&set.previous).filter(has_answered));
+    try_join_all(others.into_iter().map(|other| notes.copy(node, set, *other))).await?;
     let groups = answers.into_iter().flat_map(|answer| answer.groups);
     store.with(|registers| groups.for_each(|(group, held)| registers.absorb(group, held))).await
 }
 
-/// Asks both sets once, until the answers are enough.
+/// Asks both sets once, until the answers are enough. The other calls go on, so that a far witness is sealed too.
 async fn ask(node: &Node, set: &WitnessSet, seal: bool, is_enough: impl Fn(&[Answer]) -> bool) -> Option<Vec<Answer>> {
-    let read = Read { question: Question::fresh(None), seal: seal.then(|| set.clone()) };
+    let read = Arc::new(Read { question: Question::fresh(None), seal: seal.then(|| set.clone()) });
+    let call = |peer| {
+        let (node, read) = (node.clone(), read.clone());
+        tokio::spawn(async move { node.call(peer, &*read, ASK_TIMEOUT).await })
+    };
     let peers = BTreeSet::from_iter(set.members.iter().chain(&set.previous).copied());
-    let mut calls: FuturesUnordered<_> = peers.into_iter().map(|peer| node.call(peer, &read, ASK_TIMEOUT)).collect();
-    let mut answers = Vec::<Answer>::new();
+    let (mut calls, mut answers) = (FuturesUnordered::from_iter(peers.into_iter().map(call)), Vec::<Answer>::new());
     while let Some(answer) = calls.next().await {
         let is_new = |answer: &Answer| answers.iter().all(|other| other.witness != answer.witness);
-        answers.extend(answer.ok().filter(|answer| answer.standing.set.founded == set.founded && is_new(answer)));
+        answers.extend(answer.ok()?.ok().filter(|answer| answer.standing.set.founded == set.founded && is_new(answer)));
         if is_enough(&answers) {
             return Some(answers);
         }

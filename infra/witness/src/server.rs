@@ -7,9 +7,8 @@ use std::sync::Arc;
 
 use alibi_base::{BadInput, Home, Identity, Peer, PublicKey, files};
 use alibi_records::Network;
-use alibi_records::receipts::SessionId;
 use alibi_records::witness::{Answer, Standing, WitnessSet};
-use alibi_rpc::{Call, Error, Node};
+use alibi_rpc::{Error, Node};
 use metrics::counter;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
@@ -18,10 +17,11 @@ use tokio::task::JoinSet;
 use crate::calls::{Outcome, Read, Write, Written};
 use crate::client::set_of;
 use crate::election::{Pledge, Vote};
-use crate::items::{Items, Note, Page, Recall};
+use crate::notebook::Notebook;
+use crate::notes::{Add, Page, Recall, Wanted};
 use crate::registers::Registers;
 use crate::store::Store;
-use crate::{REREAD_EVERY, Superseded, joining};
+use crate::{REREAD_EVERY, Superseded, joining, released};
 
 /// Any key may connect, so each connection is kept small.
 const CALLS_PER_CALLER: u32 = 64;
@@ -44,7 +44,7 @@ struct Witness {
     store: Arc<Store<Registers>>,
     pledge: Arc<Store<Pledge>>,
     superseded: Vec<Peer>,
-    items: Arc<Items>,
+    notes: Arc<Notebook>,
 }
 
 /// Formats a new witness, which the home's `network.toml` must name. No witness is ever formatted twice.
@@ -116,15 +116,15 @@ impl Server {
         let (reader, writer) = (witness.clone(), witness.clone());
         node.serve_or_refuse(|_| true, move |_, read| reader.clone().read(read));
         node.serve_or_refuse(|_| true, move |caller, write| writer.clone().write(caller, write));
-        let (noter, finder, pager) = (witness.clone(), witness.clone(), witness.clone());
-        node.serve_or_refuse(|_| true, move |caller, note| noter.clone().note(caller, note));
-        node.serve_or_refuse(|_| true, move |_, recall| finder.clone().recall(recall));
-        node.serve_or_refuse(|_| true, move |caller, page| pager.clone().page(caller, page));
+        let (adder, finder) = (witness.clone(), witness.clone());
+        node.serve_or_refuse(|_| true, move |caller, add| adder.clone().add(caller, add));
+        node.serve_or_refuse(|_| true, move |caller, recall| finder.clone().recall(caller, recall));
         let voter = witness.clone();
         node.serve_or_refuse(|_| true, move |caller, vote| voter.clone().vote(caller, vote));
         tasks.spawn(joining::announce(node.clone(), witness.store.clone(), witness.superseded.clone()));
-        tasks.spawn(witness.items.clone().keep_rereading());
-        tasks.spawn(joining::keep_in_step(node.clone(), witness.store.clone(), witness.items.clone()));
+        tasks.spawn(witness.notes.clone().keep_rereading());
+        tasks.spawn(joining::share_notes(node.clone(), witness.store.clone(), witness.notes.clone()));
+        tasks.spawn(joining::keep_in_step(node.clone(), witness.store.clone(), witness.notes.clone()));
         tasks.spawn(witness.follow_keys(home));
         Self { node, _tasks: tasks }
     }
@@ -139,13 +139,15 @@ impl Drop for Server {
 impl Witness {
     fn open(home: &Home, identity: Identity) -> anyhow::Result<Self> {
         let (network, superseded, data) = (Network::of(home)?.into(), Superseded::of(home)?.witnesses, home.data());
-        let (store, pledge, items) = (Store::open(&data)?, Store::open_pledge(&data)?, Items::open(&data, &identity)?);
-        Ok(Self { identity, network, store, pledge, superseded, items })
+        let (store, pledge) = (Store::open(&data)?, Store::open_pledge(&data)?);
+        let notes = Notebook::open(&data)?;
+        released::forget_attempts(&data)?;
+        Ok(Self { identity, network, store, pledge, superseded, notes })
     }
 
     /// Every answer rests on this, so a witness with any damaged file gives none.
     async fn with<T>(&self, work: impl FnOnce(&mut Registers) -> T) -> Result<T, Error> {
-        self.items.check().map_err(unwritten)?;
+        self.notes.check().map_err(unwritten)?;
         self.store.with(work).await.map_err(unwritten)
     }
 
@@ -173,29 +175,29 @@ impl Witness {
     }
 
     /// The standing is read last, so whoever seals this witness after a write that counts will find that write.
-    async fn note(self: Arc<Self>, caller: PublicKey, note: Note) -> Result<(Standing, bool), Error> {
-        let is_allowed = self.with(|it| it.allows(caller, note.group, note.pass, &self.network.read())).await?;
+    async fn add(self: Arc<Self>, caller: PublicKey, Add { pass, batch }: Add) -> Result<(Standing, bool), Error> {
+        let is_allowed = self.with(|it| it.allows(caller, batch.topic.group(), pass, &self.network.read())).await?;
         if is_allowed {
-            self.items.clone().add(note.attempts).await.map_err(unwritten)?;
+            self.notes.clone().add(vec![batch]).await.map_err(unwritten)?;
         }
         Ok((self.standing().await?, is_allowed))
     }
 
     /// The standing is read first, so an answer that counts has all that this witness had to copy.
-    async fn recall(self: Arc<Self>, Recall(mark): Recall) -> Result<(Standing, Vec<SessionId>), Error> {
-        Ok((self.standing().await?, self.items.clone().find(mark).await.map_err(unwritten)?))
-    }
-
-    async fn page(
+    async fn recall(
         self: Arc<Self>,
         caller: PublicKey,
-        Page { set, from }: Page,
-    ) -> Result<<Page as Call>::Reply, Error> {
-        let own = self.standing().await?.set;
-        if !set.has(&caller) || set != own && !self.may_follow(&own, &set) {
-            return Err(Error::Denied);
-        }
-        self.items.clone().page(from).await.map_err(unwritten)
+        Recall { wanted, from }: Recall,
+    ) -> Result<(Standing, Page), Error> {
+        let standing = self.standing().await?;
+        let topic = match wanted {
+            Wanted::Topic(topic) => Some(topic),
+            Wanted::All(set) if set.has(&caller) && (set == standing.set || self.may_follow(&standing.set, &set)) => {
+                None
+            }
+            Wanted::All(_) => return Err(Error::Denied),
+        };
+        Ok((standing, self.notes.clone().page(topic, from).await.map_err(unwritten)?))
     }
 
     async fn vote(self: Arc<Self>, caller: PublicKey, vote: Vote) -> Result<Pledge, Error> {

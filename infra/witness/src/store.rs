@@ -34,9 +34,13 @@ pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
     match std::fs::read(path) {
         Ok(bytes) => checksummed::decode(FORMAT, &bytes).map(Some).map_err(|why| lost(path, why)),
         Err(why) if why.kind() == io::ErrorKind::NotFound => Ok(None),
-        Err(why) if why.raw_os_error() == Some(EIO) => Err(lost(path, why)),
-        Err(why) => Err(io::Error::other(files::blame(path, why))),
+        Err(why) => Err(unread(path, why)),
     }
+}
+
+/// The error for a read that failed.
+pub(crate) fn unread(path: &Path, why: io::Error) -> io::Error {
+    if why.raw_os_error() == Some(EIO) { lost(path, why) } else { io::Error::other(files::blame(path, why)) }
 }
 
 pub(crate) fn write(path: &Path, value: &impl Serialize) -> io::Result<()> {

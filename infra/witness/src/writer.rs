@@ -1,16 +1,16 @@
-//! A replica's writes to its group's register.
+//! A replica's writes to its group's register, and to its topics.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::Identity;
-use alibi_records::receipts::Attempt;
+use alibi_base::{Identity, codec};
 use alibi_records::witness::{Answer, Epoch, GroupName, Held, Reading, Register, WitnessSet};
+use serde::Serialize;
 
 use crate::calls::{Outcome, Pass, Swap, Turn, Write, Written};
 use crate::client::{counted, merged};
-use crate::items::Note;
-use crate::{Error, Witnesses};
+use crate::notes::{Add, BATCH_BYTES, Batch};
+use crate::{Error, Topic, Witnesses};
 
 /// A replica's handle on its own group's register.
 #[derive(Clone)]
@@ -90,18 +90,31 @@ impl Writer {
         Ok(merged(self.witnesses.gather(timeout, swap).await?.1))
     }
 
-    /// Returns once a quorum will remember these attempts at items.
-    pub async fn note(&self, attempts: Vec<Attempt>, timeout: Duration) -> Result<(), Error> {
-        let (node, note) =
-            (self.witnesses.node.clone(), Note { group: self.group, pass: self.witnesses.pass, attempts });
+    /// Returns once a quorum has these notes on disk. Each may take [`crate::MAX_NOTE`] bytes, and is kept once.
+    pub async fn add<T: Serialize>(&self, topic: Topic, notes: &[T], timeout: Duration) -> Result<(), Error> {
+        let mut notes = notes.iter().peekable();
+        while notes.peek().is_some() {
+            let (mut batch, mut bytes) = (Batch { topic, notes: Vec::new() }, 0);
+            while let Some(note) = notes.next_if(|_| bytes < BATCH_BYTES) {
+                let note = codec::encode(note);
+                bytes += note.len() + 1;
+                batch.notes.push(note);
+            }
+            self.add_batch(batch, timeout).await?;
+        }
+        Ok(())
+    }
+
+    async fn add_batch(&self, batch: Batch, timeout: Duration) -> Result<(), Error> {
+        let (node, add) = (self.witnesses.node.clone(), Arc::new(Add { pass: self.witnesses.pass, batch }));
         let send = move |peer| {
-            let (node, note) = (node.clone(), note.clone());
+            let (node, add) = (node.clone(), add.clone());
             let written = |(standing, is_allowed)| Written {
                 standing,
                 outcome: if is_allowed { Outcome::Done } else { Outcome::Denied },
                 held: None,
             };
-            async move { counted(node.call(peer, &note, timeout).await.map(written)) }
+            async move { counted(node.call(peer, &*add, timeout).await.map(written)) }
         };
         self.witnesses.gather(timeout, send).await.map(drop)
     }

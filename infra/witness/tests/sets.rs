@@ -4,14 +4,13 @@ use std::collections::hash_map::{Entry, HashMap};
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alibi_base::{Home, Identity, Peer, codec, files};
 use alibi_records::Network;
-use alibi_records::receipts::{ItemMark, SessionId};
 use alibi_records::witness::{Answer, EntryId, Epoch, GroupName, Held, Question, Register, WitnessSet};
 use alibi_rpc::{Call, Node};
-use alibi_witness::{Error, Proposal, Server, Witnesses, Writer, create};
+use alibi_witness::{Error, Proposal, Reader, Server, Topic, Witnesses, Writer, create};
 use tempfile::TempDir;
 use tokio::net::UdpSocket;
 use tokio::time::sleep;
@@ -21,6 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// For a call that must fail.
 const A_WHILE: Duration = Duration::from_millis(700);
 const SHARD: GroupName = GroupName::Shard(0);
+const DAYS: Topic = Topic::Days(0);
 
 fn key(seed: u8) -> Identity {
     Identity::from_seed([seed; 32])
@@ -99,9 +99,14 @@ impl Rig {
         self.start(host).await;
     }
 
-    fn files_of_attempts(&self, host: usize) -> Vec<PathBuf> {
-        let files = fs::read_dir(self.home(host).data()).unwrap().map(Result::unwrap);
-        files.filter(|file| file.file_name().to_string_lossy().starts_with("attempts-")).map(|it| it.path()).collect()
+    fn file_of_notes(&self, host: usize) -> PathBuf {
+        self.home(host).data().join("notes")
+    }
+
+    async fn wipe(&mut self, host: usize) {
+        self.servers[host] = None;
+        fs::remove_dir_all(self.home(host).data()).and_then(|()| create(&self.home(host))).unwrap();
+        self.start(host).await;
     }
 
     fn change_to(&mut self, hosts: &[usize]) {
@@ -311,23 +316,18 @@ async fn the_witnesses_are_in_the_file_and_in_no_invitation() {
 }
 
 #[tokio::test]
-async fn an_attempt_at_an_item_outlasts_an_old_disk_and_the_replacement_of_every_witness() {
-    let (mut rig, attempts) =
-        (Rig::new(4).await, [0, 7, 255].map(|byte| (ItemMark([byte; 16]), SessionId([byte; 16]))));
+async fn a_note_outlasts_an_old_disk_and_the_replacement_of_every_witness() {
+    let (mut rig, notes) = (Rig::new(4).await, Vec::from_iter((0..40).map(|byte| vec![byte; 60_000])));
     let are_remembered = async |rig: &Rig| {
-        for (mark, session) in attempts {
-            assert_eq!(rig.client().attempts_at(mark, PATIENCE).await.unwrap().1, [session].into());
-        }
-        assert_eq!(rig.client().attempts_at(ItemMark([9; 16]), PATIENCE).await.unwrap().1, [].into());
+        assert!(rig.client().recall::<Vec<u8>>(DAYS, PATIENCE).await.unwrap() == notes);
+        assert_eq!(rig.client().recall::<u8>(Topic::Bureaus, PATIENCE).await.unwrap().len(), 0);
     };
-    let stranger = Writer::new(rig.client(), SHARD, &key(98));
-    assert!(stranger.note(vec![(ItemMark([9; 16]), SessionId([9; 16]))], A_WHILE).await.is_err());
+    let (stranger, writer) = (Writer::new(rig.client(), SHARD, &key(98)), rig.writer());
+    let refused = tokio::join!(stranger.add(DAYS, &[9u8], A_WHILE), writer.add(Topic::Bureaus, &[9u8], A_WHILE));
+    assert!(refused.0.is_err() && refused.1.is_err());
     rig.servers[3] = None;
-    rig.writer().note(attempts.into(), PATIENCE).await.unwrap();
-    assert!(!rig.files_of_attempts(0).is_empty());
-    rig.servers[0] = None;
-    fs::remove_dir_all(rig.home(0).data()).and_then(|()| create(&rig.home(0))).unwrap();
-    rig.start(0).await;
+    writer.add(DAYS, &notes, PATIENCE).await.unwrap();
+    rig.wipe(0).await;
     rig.servers[1] = None;
     rig.start(3).await;
     are_remembered(&rig).await;
@@ -339,6 +339,52 @@ async fn an_attempt_at_an_item_outlasts_an_old_disk_and_the_replacement_of_every
     rig.await_serving(&[4, 5, 6, 7]).await;
     rig.servers[..4].fill_with(|| None);
     are_remembered(&rig).await;
+}
+
+#[tokio::test]
+async fn a_witness_gets_back_the_notes_that_it_has_lost_and_a_reader_sees_when_all_have_lost_one() {
+    let mut rig = Rig::new(2).await;
+    let (reader, length) = (Reader::<u8>::new(&rig.client(), DAYS), |file| fs::metadata(file).unwrap().len());
+    rig.writer().add(DAYS, &[1u8], PATIENCE).await.unwrap();
+    for host in 0..2 {
+        rig.wipe(host).await;
+        let refilled = async {
+            while length(rig.file_of_notes(0)) != length(rig.file_of_notes(1)) {
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::time::timeout(PATIENCE, refilled).await.unwrap();
+        assert_eq!(*reader.read(PATIENCE).await.unwrap(), [1].into());
+    }
+    rig.servers[1] = None;
+    rig.wipe(0).await;
+    rig.wipe(1).await;
+    rig.writer().add(DAYS, &[2u8], PATIENCE).await.unwrap();
+    assert_eq!(*reader.read(PATIENCE).await.unwrap(), [2].into());
+}
+
+#[tokio::test]
+async fn the_witnesses_that_stay_serve_on_without_waiting_for_the_one_that_is_replaced() {
+    let mut slowest = Vec::new();
+    // A stall of this machine excuses one try, but never all.
+    while slowest.last().is_none_or(|took| *took > Duration::from_millis(1500)) {
+        assert!(slowest.len() < 4, "a round has waited {slowest:?}");
+        let mut rig = Rig::new(4).await;
+        let (writer, mut longest) = (rig.writer(), Duration::ZERO);
+        rig.servers[0] = None;
+        sleep(Duration::from_secs(2)).await;
+        rig.change_to(&[1, 2, 3, 4]);
+        rig.add(4).await;
+        loop {
+            let began = Instant::now();
+            let generation = writer.read(PATIENCE).await.unwrap().set.generation;
+            longest = longest.max(began.elapsed());
+            if generation == 1 {
+                break;
+            }
+        }
+        slowest.push(longest);
+    }
 }
 
 /// Each change seals two of the four, and so neither has a quorum.
@@ -430,11 +476,11 @@ fn flip_a_bit(path: &PathBuf) {
 }
 
 #[tokio::test]
-async fn a_witness_with_a_damaged_or_missing_file_of_attempts_falls_silent_and_does_not_start() {
+async fn a_witness_with_a_damaged_or_missing_file_of_notes_falls_silent_and_does_not_start() {
     for spoil in [flip_a_bit, |path: &PathBuf| fs::remove_file(path).unwrap()] {
         let mut rig = Rig::new(1).await;
-        rig.writer().note(vec![(ItemMark([9; 16]), SessionId([9; 16]))], PATIENCE).await.unwrap();
-        spoil(&rig.files_of_attempts(0)[0]);
+        rig.writer().add(DAYS, &[9u8], PATIENCE).await.unwrap();
+        spoil(&rig.file_of_notes(0));
         let client = rig.client();
         let answers = async || !matches!(client.each(PATIENCE).await[0].1, Err(alibi_rpc::Error::NotReady));
         tokio::time::timeout(PATIENCE, async { while answers().await {} }).await.unwrap();
@@ -445,11 +491,11 @@ async fn a_witness_with_a_damaged_or_missing_file_of_attempts_falls_silent_and_d
 }
 
 #[tokio::test]
-async fn a_new_witness_that_cannot_copy_the_attempts_seals_nobody() {
+async fn a_new_witness_that_cannot_copy_the_notes_seals_nobody() {
     let mut rig = Rig::new(1).await;
     let writer = rig.writer();
-    writer.note(vec![(ItemMark([9; 16]), SessionId([9; 16]))], PATIENCE).await.unwrap();
-    let (file, link) = (rig.files_of_attempts(0).remove(0), rig.folder.path().join("link"));
+    writer.add(DAYS, &[9u8], PATIENCE).await.unwrap();
+    let (file, link) = (rig.file_of_notes(0), rig.folder.path().join("link"));
     std::os::unix::fs::symlink(".", &link).and_then(|()| fs::rename(link, file)).unwrap();
     rig.change_to(&[1]);
     rig.add(1).await;
@@ -458,16 +504,16 @@ async fn a_new_witness_that_cannot_copy_the_attempts_seals_nobody() {
 }
 
 #[tokio::test]
-async fn a_voter_notes_attempts_under_a_signing_key_that_has_been_changed_unless_it_is_barred() {
+async fn a_voter_adds_notes_under_a_signing_key_that_has_been_changed_unless_it_is_barred() {
     let (rig, voter) = (Rig::new(1).await, key(7));
     let voters = vec![Peer { key: voter.public(), ..rig.peers[7] }];
     let mut known = rig.client().move_on(&operator(), SHARD, voters, Epoch::default(), PATIENCE).await.unwrap();
     let client = Witnesses::new(&Node::caller(&voter, rig.peers[0].address).unwrap(), &rig.network).unwrap();
-    let (writer, attempts) = (Writer::new(client, SHARD, &key(98)), vec![(ItemMark([9; 16]), SessionId([9; 16]))]);
-    writer.note(attempts.clone(), PATIENCE).await.unwrap();
+    let writer = Writer::new(client, SHARD, &key(98));
+    writer.add(DAYS, &[9u8], PATIENCE).await.unwrap();
     known.barred.insert(voter.public());
     rig.writer().bar(&known, PATIENCE).await.unwrap();
-    assert!(writer.note(attempts, A_WHILE).await.is_err());
+    assert!(writer.add(DAYS, &[9u8], A_WHILE).await.is_err());
 }
 
 /// What a new witness sends to the old ones.

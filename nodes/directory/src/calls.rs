@@ -16,7 +16,7 @@ use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
 use crate::listing::Application;
-use crate::marks::{Account, Change, Mark, Warrant};
+use crate::marks::{Accounts, NOTES_A_CALL, Note, Warrant};
 use crate::retention::{self, Entry};
 use crate::surveys::{Boot, Dispatch, Surveys};
 use crate::view::Event;
@@ -115,20 +115,19 @@ call!(GetLogShards, "directory.log-shards", Vec<Vec<Peer>>, 0);
 pub struct GetDisowned;
 call!(GetDisowned, "directory.disowned.2", Disowned, 0);
 
-/// The marks of the items that an endpoint must account for. `None` unless the warrant is an enrolled endpoint's.
+/// The reply is `None` unless the warrant is an enrolled endpoint's.
 #[derive(Serialize, Deserialize)]
-pub struct GetMarks(pub Warrant);
-call!(GetMarks, "directory.marks", Option<Account>, 256);
+pub struct GetAccounts(pub Warrant);
+call!(GetAccounts, "directory.accounts", Option<Accounts>, 256);
 
-/// The marks that the other instances of the endpoint's bureau account for. They only hint which items are not its own.
+/// The reply says whether the warrant's endpoint answers for that account. If so, a quorum of the witnesses has the notes.
 #[derive(Serialize, Deserialize)]
-pub struct GetOthersMarks(pub Warrant);
-call!(GetOthersMarks, "directory.others-marks", Vec<Mark>, 256);
-
-/// The reply says whether the warrant is an enrolled endpoint's. If so, a majority has the change on disk.
-#[derive(Serialize, Deserialize)]
-pub struct ChangeMarks(pub Warrant, pub Change);
-call!(ChangeMarks, "directory.change-marks", bool, 64 << 10);
+pub struct AddMarks {
+    pub warrant: Warrant,
+    pub account: PublicKey,
+    pub notes: Vec<Note>,
+}
+call!(AddMarks, "directory.add-marks", bool, 32 * NOTES_A_CALL);
 
 /// From another replica, which checked them.
 #[derive(Serialize, Deserialize)]

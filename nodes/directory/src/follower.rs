@@ -28,6 +28,7 @@ use tokio::sync::{broadcast, watch};
 use self::entries::Entries;
 use self::look_ups::LookUps;
 use self::memory::Memory;
+use crate::bureaus::Leave;
 use crate::calls::{
     Compare, Confer, Conferred, Feed, Follow, GetDeltas, GetDisowned, GetReleasedMarks, GetSnapshot, KeepReleasedMark,
     Progress, Redeem, Remind, Report, SetFull, Show,
@@ -328,8 +329,13 @@ impl Following {
     }
 
     async fn deposit(&self) -> Result<(), Error> {
-        for deposit in self.deposits.get().map(|all| all()).unwrap_or_default() {
-            self.group().call_any(&deposit, TIMEOUT).await?;
+        let Some(deposits) = self.deposits.get() else { return Ok(()) };
+        let mut are_taken = true;
+        for deposit in deposits() {
+            are_taken &= self.group().call(&Leave::Bookmark(deposit), TIMEOUT).await?;
+        }
+        if are_taken {
+            self.group().call(&Leave::Done, TIMEOUT).await?;
         }
         Ok(())
     }

@@ -5,12 +5,11 @@ use std::io;
 
 use alibi_base::{Hash, codec};
 use alibi_records::witness::{Held, Register};
-use alibi_witness::MAX_HEAD;
 use serde::{Deserialize, Serialize};
 
-use crate::deposits::{Deposits, Kept};
+use crate::bureaus::Kept;
 use crate::joinings::Joinings;
-use crate::marks::Newest;
+use crate::marks::released::Newest;
 use crate::trail::Footprint;
 
 /// How far the directory had come.
@@ -29,17 +28,7 @@ pub(crate) struct Head {
 }
 
 impl Head {
-    /// The unanswered deposits follow it, as far as they fit.
-    pub fn encode(&self, deposits: &Deposits) -> Vec<u8> {
-        let mut bytes = codec::encode(self);
-        for deposit in deposits.unanswered().map(codec::encode) {
-            if bytes.len() + deposit.len() <= MAX_HEAD {
-                bytes.extend(deposit);
-            }
-        }
-        bytes
-    }
-
+    /// Release 0.8 had deposits follow it.
     pub fn decode(bytes: &[u8]) -> io::Result<(Self, Vec<Kept>)> {
         let ((head, mut rest), mut deposits) = (codec::decode_prefix(bytes).map_err(io::Error::other)?, Vec::new());
         while !rest.is_empty() {
@@ -63,7 +52,7 @@ pub struct Legacy {
     pub marks: Newest,
     /// Whether the operator had yet to confirm the members.
     pub is_closed: bool,
-    /// Those for which no shard had answered.
+    /// Those that release 0.8 kept in its heads.
     pub(crate) deposits: BTreeSet<Kept>,
 }
 
@@ -95,7 +84,6 @@ mod tests {
 
     use super::*;
     use crate::Order;
-    use crate::marks::{Change, Marks};
     use crate::state::tests::blank;
     use crate::state::{Command, State};
 
@@ -157,13 +145,7 @@ mod tests {
                 name: format!("bureau-{number:05}"),
                 role: role.clone(),
             });
-            state.marks.change(&key, Change::Add((0..20).map(|byte| [byte; 8]).collect()), &state.view.roster);
             state.joinings.note(&key, &key);
-            if number == 300 {
-                let (mut marks, roster) = (Marks::default(), &state.view.roster);
-                marks.succeed(Some(Head::of(&state).marks), 1, roster);
-                assert!(roster.members().all(|it| marks.of(&it.key, roster).unwrap().marks.last() == Some(&[19; 8])));
-            }
         }
         assert!(state.head().len() + 4096 < alibi_witness::MAX_HEAD);
     }

@@ -208,7 +208,7 @@ mod tests {
     /// A read that hung would hold the state's lock, and so stop every thread of the replica.
     #[tokio::test(flavor = "multi_thread")]
     async fn a_snapshot_is_published_without_reading_the_disk() {
-        let Lone { replica, identity, folder, witness: _witness } = Lone::start().await;
+        let Lone { replica, identity, folder, witness: _witness, .. } = Lone::start().await;
         let publish = async |number| {
             let delta = replica.local(|state| state.listing.next_snapshot(&state.view, number, &identity)).unwrap();
             replica.propose(&Command::Publish(delta.unwrap().into())).await.unwrap();

@@ -16,19 +16,20 @@ use alibi_onion::survey::Bond;
 use alibi_records::Network;
 use alibi_records::masthead::Masthead;
 use alibi_records::roster::{Member, Role, Roster};
-use alibi_replica::{Group, GroupName, Options, Replica, Unavailable, Witnesses};
+use alibi_replica::{Group, GroupName, Options, Replica, Unavailable, Witnesses, Writer};
 use alibi_rpc::{Call, Error, Node};
 use serde::{Deserialize, Serialize};
 
 use self::allowance::Allowances;
 use crate::bookmark::Bookmark;
+use crate::bureaus::GetFormer;
+use crate::bureaus::keeper::Keeper;
 use crate::calls::{
     Confer, Conferred, Confirm, Feed, Follow, GetDeltas, GetLedger, GetLogShards, GetOperators, GetReleasedMarks,
     GetSnapshot, GetStandings, GetSurveys, IsClosed, KeepReleasedMark, Progress, Redeem, Register, Remind, Report,
     Resurvey, SetFull, WriteNothing,
 };
 use crate::checkup::Examine;
-use crate::deposits::GetDeposits;
 use crate::desk::{AskInbox, GetMasthead, GetNewsroom};
 use crate::follower::canvass::Canvass;
 use crate::history::History;
@@ -36,7 +37,7 @@ use crate::ledger::Order;
 use crate::reads::Reads;
 use crate::registry::{self, Reminder};
 use crate::state::{Command, State};
-use crate::{ListedKeys, inheriting, marking};
+use crate::{ListedKeys, inheriting};
 
 /// The least time between snapshots.
 pub const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
@@ -80,10 +81,12 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         node.ready_when(|| false);
         let (witnesses, signer) = (Witnesses::new(&node, &network)?.following(home), signing_key.clone());
         let (members, group) = (network.directory_peers(), GroupName::Directory);
-        let options = Options { data: home.data(), members, operator, group, witnesses, signer };
+        let writer = Writer::new(witnesses.clone(), group, &signer);
+        let options = Options { data: home.data(), members, operator, group, witnesses: witnesses.clone(), signer };
         let replica = Replica::<State>::start(&node, options, ()).await?;
         ListedKeys::serve(&node, &network);
-        marking::serve(&node, &replica);
+        let bureaus = Keeper::new(&replica, witnesses, writer);
+        bureaus.serve(&node);
         let group = Group::new(&node, &network.directory_peers());
         let reminder = registry::start(own.registry, &signing_key, group.clone(), replica.clone())?;
         let (network, (reads, allowances)) = (Arc::new(network), Default::default());
@@ -93,6 +96,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             group,
             network,
             reads,
+            bureaus: bureaus.clone(),
             reminder,
             keys: NodeKeys::new(&identity, &mut rand::rng()),
             allowances,
@@ -104,6 +108,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         let own = replica.clone();
         node.ready_when(move || own.local(|_| ()).is_ok());
         tokio::spawn(crate::gauges::keep_publishing(replica.clone()));
+        tokio::spawn(bureaus.keep());
         tokio::spawn(inheriting::catch_up(replica.clone()));
         publish(&replica, &signing_key).await
     })
@@ -148,6 +153,7 @@ struct Server {
     group: Group,
     network: Arc<Network>,
     reads: Arc<Reads>,
+    bureaus: Arc<Keeper>,
     reminder: Reminder,
     /// Anchors seal their dispatches for these.
     keys: NodeKeys,
@@ -320,11 +326,16 @@ impl Server {
         let server = self.clone();
         self.node.serve(|_| true, move |caller, shown| server.clone().heed(caller, shown));
         let server = self.clone();
-        self.node.serve(|_| true, move |caller, deposit| server.clone().take_deposit(caller, deposit));
-        self.serve(Callers::Shards, Self::take_answer);
-        self.serve(Callers::Shards, |server, _, GetDeposits(shard)| async move {
-            server.replica.local(|state| state.deposits.for_audit(shard, state.view.roster.log_shards()))
-        });
+        self.node.serve(
+            |_| true,
+            move |caller, call| {
+                let server = server.clone();
+                async move {
+                    server.bureaus.leave(caller, call, crate::admissions::live_keys(&server.network.log_keys)).await
+                }
+            },
+        );
+        self.serve(Callers::Shards, |server, _, GetFormer(shard)| async move { server.bureaus.former(shard).await });
         self.serve(Callers::Gatekeepers, |server, _, call: Canvass| call.pass_on(server.node));
         self.serve(Callers::Gatekeepers, |server, _, GetReleasedMarks(shard)| async move {
             server.replica.local(|state| state.released_marks.of(shard))

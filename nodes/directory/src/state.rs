@@ -16,13 +16,13 @@ use alibi_replica::{Files, Machine};
 pub use command::Command;
 use serde::Deserialize;
 
+use crate::bureaus::{Bureaus, Fact};
 use crate::calls::Feed;
-use crate::deposits::Deposits;
 use crate::head::Head;
 use crate::history::History;
 use crate::joinings::Joinings;
 use crate::listing::Listing;
-use crate::marks::Marks;
+use crate::marks::released::{Marks, Newest};
 use crate::reporters::Reporters;
 use crate::retention::{self, Body, Entry};
 use crate::succession::{RosterPart, Succession};
@@ -31,7 +31,7 @@ use crate::trail::Trail;
 use crate::view::Event;
 use crate::{Ledger, Order, View, key_changes};
 
-/// Format 7 has no retention. Format 6 also differs in its surveys and has no deposits, and those before it are [`released`].
+/// Format 7 has deposits in place of the bureaus, and no retention. Format 6 also differs in its surveys and has no deposits, and those before it are [`released`].
 const FORMAT: u8 = 8;
 /// A follower that has missed more events than this gets the whole view.
 const RECENT_EVENTS: usize = 256;
@@ -57,6 +57,7 @@ pub struct State {
     pub trail: Trail,
     /// The newest order but for changes of keys, which the register has apart.
     pub last_order: Option<u64>,
+    /// An earlier release's, until the witnesses have them.
     pub marks: Marks,
     pub joinings: Joinings,
     /// Whether it may have lost an order, and so serves only the operator until she has confirmed the members.
@@ -66,13 +67,15 @@ pub struct State {
     pub released_marks: released::ShardMarks,
     /// The witnessed position before the last leap. `None` if the operator has answered for all before it.
     pub leapt_from: Option<u64>,
-    pub deposits: Deposits,
+    pub bureaus: Arc<Bureaus>,
+    /// The `sound_from` of the last [`Command::Vouch`].
+    pub vouched: Option<u64>,
     pub retention: retention::Ledger,
     /// The events that led to the view, the newest last.
     recent: VecDeque<Event>,
 }
 
-/// What [`State::save`] writes before the deposits, in this order.
+/// What [`State::save`] writes before the bureaus, in this order.
 #[derive(Default, Deserialize)]
 pub struct Saved<S = Surveys> {
     pub view: View,
@@ -104,12 +107,13 @@ impl Machine for State {
         match saved {
             None => Self::of::<Surveys>(Saved::default(), files),
             Some([FORMAT, state @ ..]) => {
-                let (saved, deposits, retention) = codec::decode(state).map_err(io::Error::other)?;
-                Ok(Self { deposits, retention, ..Self::of::<Surveys>(saved, files)? })
+                let (saved, bureaus, vouched, retention) = codec::decode(state).map_err(io::Error::other)?;
+                Ok(Self { bureaus, vouched, retention, ..Self::of::<Surveys>(saved, files)? })
             }
             Some([7, state @ ..]) => {
-                let (saved, deposits) = codec::decode(state).map_err(io::Error::other)?;
-                Ok(Self { deposits, ..Self::of::<Surveys>(saved, files)? })
+                let (saved, deposits): (_, released::Deposits) = codec::decode(state).map_err(io::Error::other)?;
+                let bureaus = Bureaus(deposits.into_keys().map(Fact::Deposit).collect()).into();
+                Ok(Self { bureaus, ..Self::of::<Surveys>(saved, files)? })
             }
             Some([6, state @ ..]) => {
                 Self::of::<ReleasedSurveys>(codec::decode(state).map_err(io::Error::other)?, files)
@@ -156,14 +160,14 @@ impl Machine for State {
                 }
             }
             Command::SetFull { replica, full } => self.set_full(&replica, full),
-            Command::ChangeMarks(endpoint, change) => self.marks.change(&endpoint, change, &self.view.roster),
+            Command::ReleasedMarks(endpoint, change) => self.marks.change(&endpoint, change, &self.view.roster),
             Command::Recall(part) => self.recall_roster(part),
             Command::Succeed(succession) => self.succeed(succession),
             Command::GoneBack(start) if !self.is_closed => {
                 self.close();
                 self.count_on_from(start);
                 self.sound_from = self.leapt_to;
-                self.marks.succeed(None, self.leapt_to, &self.view.roster);
+                self.pass_on_marks(None, self.leapt_to);
                 self.trail.extend(&start);
             }
             Command::GoneBack(_) => {}
@@ -172,8 +176,9 @@ impl Machine for State {
                 self.order(order, &[]);
                 self.is_closed &= self.trail.end() == before;
             }
-            Command::Deposit(deposit) => self.deposits.keep(deposit),
-            Command::Answered(answered) => self.deposits.note(&answered),
+            Command::Deposit(deposit) => _ = Arc::make_mut(&mut self.bureaus).0.insert(Fact::Deposit(deposit)),
+            Command::Learn(facts) => Arc::make_mut(&mut self.bureaus).0.extend(facts),
+            Command::Vouch(sound_from) => (self.vouched, self.marks) = (Some(sound_from), Marks::default()),
             Command::Enter(entry, holds) => self.enter(entry, holds),
             Command::Merge(entries) => self.merge(entries),
             Command::Withdraw(id) => self.retention.withdraw(id),
@@ -192,6 +197,7 @@ impl Machine for State {
             | Command::ReleasedDoubt
             | Command::ReleasedTestify(_)
             | Command::ReleasedGoneBack(_)
+            | Command::ReleasedAnswered(_)
             | Command::ReleasedCallRoll
             | Command::ReleasedAttend(_) => {}
         }
@@ -202,8 +208,14 @@ impl Machine for State {
         let Self { view, listing, founded, leapt_to, ledger, trail, last_order, marks, .. } = self;
         let (reporters, trail) = (&self.reporters, trail.without_filed());
         let apart = (listing.unheard(), listing.surveys(), listing.revoked());
-        let rest =
-            (&self.joinings, self.is_closed, self.sound_from, &self.released_marks, self.leapt_from, &self.deposits);
+        let rest = (
+            &self.joinings,
+            self.is_closed,
+            self.sound_from,
+            &self.released_marks,
+            self.leapt_from,
+            (&self.bureaus, self.vouched),
+        );
         codec::encode(&(
             FORMAT,
             view,
@@ -222,7 +234,7 @@ impl Machine for State {
     }
 
     fn head(&self) -> Vec<u8> {
-        Head::of(self).encode(&self.deposits)
+        codec::encode(&Head::of(self))
     }
 
     fn descends_from(&self, head: &[u8]) -> io::Result<bool> {
@@ -246,7 +258,7 @@ impl Head {
             last_order: state.last_order,
             key_changes: key_changes::among(&state.ledger.done),
             joinings: state.joinings.clone(),
-            marks: state.marks.newest(&state.view.roster),
+            marks: state.marks.newest(),
             is_closed: state.is_closed,
         }
     }
@@ -287,7 +299,8 @@ impl State {
             sound_from,
             released_marks,
             leapt_from,
-            deposits: Deposits::default(),
+            bureaus: Arc::default(),
+            vouched: None,
             retention: retention::Ledger::default(),
             history,
             recent,
@@ -415,7 +428,7 @@ impl State {
     }
 
     fn succeed(&mut self, Succession { start, reached, last_order, key_changes, joinings, marks, closes }: Succession) {
-        self.marks.succeed(reached.map(|_| marks), start, &self.view.roster);
+        self.pass_on_marks(reached.map(|_| marks), start);
         let invitations = self.reporters.table().members().filter(|member| member.role == Role::Invitation);
         let used = BTreeSet::from_iter(invitations.filter_map(|it| Some((it.key, joinings.by(&it.key)?))));
         used.into_iter().for_each(|(invitation, client)| _ = self.join(invitation, client));
@@ -427,6 +440,12 @@ impl State {
         (self.last_order, self.joinings) = (last_order, joinings);
         self.seal_full_page();
         self.leap(start);
+    }
+
+    fn pass_on_marks(&mut self, newest: Option<Newest>, start: u64) {
+        if self.vouched.is_none() {
+            self.marks.succeed(newest, start, &self.view.roster);
+        }
     }
 
     /// A lost order may have revoked anyone. An editor could read the most, so the operator must name each again.
@@ -556,6 +575,7 @@ pub(crate) mod tests {
         pub identity: Identity,
         pub folder: tempfile::TempDir,
         pub witness: alibi_witness::Server,
+        pub witnesses: Witnesses,
     }
 
     impl Lone {
@@ -563,19 +583,20 @@ pub(crate) mod tests {
             let (folder, identity) = (tempfile::tempdir().unwrap(), Identity::from_seed([0; 32]));
             let node = Node::bind(&identity, ([127, 0, 0, 1], 0).into()).unwrap();
             let (witness, network) = alibi_witness::trial(&folder.path().join("witness"), &identity).await.unwrap();
+            let witnesses = Witnesses::new(&node, &network).unwrap();
             let options = Options {
                 data: folder.path().into(),
                 members: vec![node.peer()],
                 operator: identity.public(),
                 group: GroupName::Directory,
-                witnesses: Witnesses::new(&node, &network).unwrap(),
+                witnesses: witnesses.clone(),
                 signer: identity.clone(),
             };
             alibi_replica::create(&options.data, &options.members).unwrap();
             let tuning = Tuning { save_after_bytes: 1, ..Tuning::default() };
             let replica = Replica::start_tuned(&node, options, tuning, ()).await.unwrap();
             until(|| replica.leading().is_ok()).await;
-            Self { replica, identity, folder, witness }
+            Self { replica, identity, folder, witness, witnesses }
         }
     }
 

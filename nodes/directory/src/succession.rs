@@ -7,7 +7,7 @@ use alibi_records::roster::Member;
 use serde::{Deserialize, Serialize};
 
 use crate::joinings::Joinings;
-use crate::marks::Newest;
+use crate::marks::released::Newest;
 
 /// A roster is sent in this many parts, so that each fits in a command.
 pub const PARTS: u8 = 32;

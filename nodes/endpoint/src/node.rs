@@ -56,9 +56,10 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         let confirmation = hold.confirmation.clone();
         alibi_survey::start(home, node.clone(), directory.clone(), hold, keys.clone())?;
         tokio::spawn(alibi_log::pass_on_marks(home.data(), directory.clone()));
-        let stored = crate::stored::Stored::start(home, &config.services, Marker::of(&identity, directory.clone()));
         let witnesses = Witnesses::new(&node, &network)?.following(home);
         let inquiries = Inquiries::new(Census::new(node.clone(), home.clone(), directory.clone(), witnesses.clone()));
+        let marker = Marker::of(&identity, witnesses.clone(), directory.clone());
+        let stored = crate::stored::Stored::start(home, &config.services, marker);
         let backend = Arc::new(Backend {
             node: node.clone(),
             witnesses: witnesses.clone(),

@@ -1,227 +1,228 @@
-//! Keeping the marks of an endpoint's newest items in the directory, so that losing the whole site hides no loss.
+//! Keeping the marks of an endpoint's items at the witnesses, so that losing the whole site hides no loss.
 //!
-//! No sender hears "stored" until the directory has her item's mark and the witnesses know of that. Stores that are lost or
-//! go back always lack their newest items, so the newest marks are enough to show that. A mark is dropped only when its
-//! item has been found and many later ones have too, or when its loss is accepted. [`alibi_directory::marks`] says how
-//! a list of them is known to be whole.
-//!
-//! For that the roll and the directory must name the same items, once each. So a batch reaches the directory, and then the
-//! roll, before the next begins. After a crash or a failure, the roll first takes what reached only the directory.
+//! No sender hears "stored" until both the roll and the witnesses have her item. Each roll call gives either what only the
+//! other has, and [`alibi_directory::marks`] says what the witnesses keep.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use alibi_base::PublicKey;
 use alibi_directory::Marker;
-use alibi_directory::marks::{Account, Change, Mark, sum_of};
+use alibi_directory::marks::{Doubt, Item, Mark, Note, sum_of};
 use alibi_inbox::Name;
 use alibi_inbox::roll::Roll;
 use futures_util::future::BoxFuture;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 
-/// That is 128 kB of the directory for each endpoint.
-const KEPT: usize = 16_384;
 const AT_ONCE: usize = 1024;
+
+type Accounts = Vec<(PublicKey, Arc<BTreeSet<Note>>)>;
 
 /// Whoever keeps the marks.
 pub trait Keeper: Send + Sync {
-    fn read(&self) -> BoxFuture<'_, io::Result<Account>>;
+    /// Each account for which this endpoint answers.
+    fn read(&self) -> BoxFuture<'_, io::Result<Accounts>>;
 
-    /// Those of the bureau's other instances.
-    fn read_others(&self) -> BoxFuture<'_, io::Result<Vec<Mark>>>;
-
-    fn change(&self, change: Change) -> BoxFuture<'_, io::Result<()>>;
+    /// `None` is its own account.
+    fn add(&self, account: Option<PublicKey>, notes: Vec<Note>) -> BoxFuture<'_, io::Result<()>>;
 }
 
 impl Keeper for Marker {
-    fn read(&self) -> BoxFuture<'_, io::Result<Account>> {
+    fn read(&self) -> BoxFuture<'_, io::Result<Accounts>> {
         Box::pin(async { Marker::read(self).await.map_err(unreached) })
     }
 
-    fn read_others(&self) -> BoxFuture<'_, io::Result<Vec<Mark>>> {
-        Box::pin(async { Marker::read_others(self).await.map_err(unreached) })
-    }
-
-    fn change(&self, change: Change) -> BoxFuture<'_, io::Result<()>> {
-        Box::pin(async move { Marker::change(self, change).await.map_err(unreached) })
+    fn add(&self, account: Option<PublicKey>, notes: Vec<Note>) -> BoxFuture<'_, io::Result<()>> {
+        Box::pin(async move { Marker::add(self, account.unwrap_or(self.endpoint()), &notes).await.map_err(unreached) })
     }
 }
 
 fn unreached(why: alibi_directory::Error) -> io::Error {
-    io::Error::other(format!("the directory, which knows of the newest items, cannot be asked: {why}"))
+    io::Error::other(format!("the directory and the witnesses, which know of its items, cannot be asked: {why}"))
 }
 
 pub struct OffSite {
-    pub keeper: Arc<dyn Keeper>,
+    keeper: Arc<dyn Keeper>,
+    roll: Arc<Roll>,
     waiting: mpsc::Sender<(Name, oneshot::Sender<Result<(), String>>)>,
 }
 
-/// Gives the roll each mark that only the directory has. Returns what both then hold.
-pub async fn catch_up(keeper: &dyn Keeper, roll: Arc<Roll>) -> io::Result<(Account, Vec<Name>, Vec<Mark>)> {
-    let held = keeper.read().await?;
-    let read = move || {
-        let mut names = roll.read()?;
-        let mut marks = Vec::from_iter(names.iter().map(Name::mark));
-        let (mut known, count) = (BTreeSet::from_iter(marks.iter().copied()), names.len());
-        marks.extend(held.marks.iter().filter(|mark| known.insert(**mark)));
-        names.extend(marks[count..].iter().copied().map(Name::of_mark));
-        if names.len() > count {
-            roll.note(&names[count..])?;
-        }
-        Ok((held, names, marks))
-    };
-    spawn_blocking(read).await?
-}
-
-struct Scribe {
-    keeper: Arc<dyn Keeper>,
-    roll: Arc<Roll>,
-    /// The roll's marks, and perhaps some whose loss has been accepted since. `None` unless the last batch went well.
-    seen: Option<BTreeSet<Mark>>,
-}
-
-impl Scribe {
-    async fn note(&mut self, names: Vec<Name>) -> io::Result<()> {
-        let mut marks = Vec::from_iter(names.iter().map(Name::mark));
-        let mut seen = match self.seen.take() {
-            Some(seen) if !marks.iter().any(|mark| seen.contains(mark)) => seen,
-            _ => BTreeSet::from_iter(catch_up(&*self.keeper, self.roll.clone()).await?.2),
-        };
-        marks.retain(|mark| seen.insert(*mark));
-        self.keeper.change(Change::Add(marks)).await?;
-        let roll = self.roll.clone();
-        spawn_blocking(move || roll.note(&names)).await??;
-        self.seen = Some(seen);
-        Ok(())
-    }
+/// What the witnesses and the roll held at one time.
+pub struct Held {
+    accounts: Accounts,
+    /// The roll, which has every item that stands in an account.
+    pub names: Vec<Name>,
 }
 
 impl OffSite {
     /// Needs a tokio runtime. Items that come together share one call.
     pub fn new(keeper: Arc<dyn Keeper>, roll: Arc<Roll>) -> Self {
         let (waiting, mut queue) = mpsc::channel(AT_ONCE);
-        let off_site = Self { keeper: keeper.clone(), waiting };
+        let off_site = Self { keeper: keeper.clone(), roll: roll.clone(), waiting };
         tokio::spawn(async move {
-            let (mut scribe, mut batch) = (Scribe { keeper, roll, seen: None }, Vec::new());
+            let mut batch = Vec::new();
             while queue.recv_many(&mut batch, AT_ONCE).await > 0 {
                 let (names, senders): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
-                let noted = scribe.note(names).await.map_err(|why| why.to_string());
+                let notes = names.iter().map(|name| Note::Stored(Item::new(name.mark(), 1))).collect();
+                let roll = roll.clone();
+                let rolled = async { spawn_blocking(move || roll.note(&names)).await? };
+                let noted = tokio::try_join!(rolled, keeper.add(None, notes)).map(drop).map_err(|why| why.to_string());
                 senders.into_iter().for_each(|sender| drop(sender.send(noted.clone())));
             }
         });
         off_site
     }
 
-    /// Returns once both the directory and the roll have the item.
+    /// Returns once both the witnesses and the roll have the item.
     pub async fn note(&self, name: Name) -> io::Result<()> {
         let (done, noted) = oneshot::channel();
         self.waiting.send((name, done)).await.map_err(io::Error::other)?;
         noted.await.map_err(io::Error::other)?.map_err(io::Error::other)
     }
 
-    async fn change(&self, change: fn(Vec<Mark>) -> Change, marks: &[Mark]) -> io::Result<()> {
-        for some in marks.chunks(AT_ONCE) {
-            self.keeper.change(change(some.to_vec())).await?;
+    /// Gives the roll each mark that only the witnesses have.
+    pub async fn read(&self) -> io::Result<Held> {
+        let (accounts, roll) = (self.keeper.read().await?, self.roll.clone());
+        let read = move || {
+            let mut held = Held { accounts, names: roll.read()? };
+            let mut known = BTreeSet::from_iter(held.names.iter().map(Name::mark));
+            let marks = held.items([0; 8]..=[u8::MAX; 8]).map(|(_, item)| item.mark).filter(|mark| known.insert(*mark));
+            let lacking = Vec::from_iter(marks.map(Name::of_mark));
+            if !lacking.is_empty() {
+                roll.note(&lacking)?;
+            }
+            held.names.extend(lacking);
+            Ok(held)
+        };
+        spawn_blocking(read).await?
+    }
+
+    /// Tells the witnesses what they lack of the roll, whose items so many inboxes were `found` to have.
+    pub async fn mend(&self, held: &Held, found: impl Fn(&Name) -> u8) -> io::Result<()> {
+        let lacking = held.names.iter().filter_map(|name| {
+            let (mark, found) = (name.mark(), found(name));
+            // A lost item that was given up stays so, whatever an old roll says.
+            let is_news = found > held.inboxes_with(mark) || !held.has_ever_had(mark);
+            is_news.then(|| Note::Stored(Item::new(mark, found.max(1))))
+        });
+        self.keeper.add(None, lacking.collect()).await
+    }
+
+    /// Takes back all that was noted of these items, but that so many inboxes still have each.
+    pub async fn give_up(&self, held: &Held, items: &BTreeMap<Mark, u8>) -> io::Result<()> {
+        let left =
+            items.iter().filter(|(_, left)| **left > 0).map(|(mark, left)| Note::Stored(Item::new(*mark, *left)));
+        self.keeper.add(None, left.collect()).await?;
+        let noted = items.keys().flat_map(|mark| held.items(*mark..=*mark));
+        self.add_to_each(noted.map(|(account, item)| (account, Note::GivenUp(item))).collect()).await
+    }
+
+    /// The witnesses must have all of the roll.
+    pub async fn settle_doubts(&self, held: &Held) -> io::Result<()> {
+        self.add_to_each(held.doubts().map(|(account, doubt)| (account, Note::Settled(doubt))).collect()).await
+    }
+
+    async fn add_to_each(&self, mut notes: Vec<(PublicKey, Note)>) -> io::Result<()> {
+        notes.sort_unstable();
+        for same in notes.chunk_by(|one, next| one.0 == next.0) {
+            self.keeper.add(Some(same[0].0), same.iter().map(|(_, note)| *note).collect()).await?;
         }
         Ok(())
     }
-
-    /// Takes what a roll call found of the marks that were `held`, and the `rest` if the roll has them all.
-    pub async fn tidy(&self, held: &Account, rest: Option<&[Mark]>, missing: &BTreeSet<Mark>) -> io::Result<()> {
-        match rest.filter(|_| held.has_gap) {
-            Some([]) => self.keeper.change(Change::Recall(Vec::new())).await?,
-            Some(rest) => self.change(Change::Recall, newest(rest)).await?,
-            None => {}
-        }
-        let newest_found = held.marks.iter().rev().filter(|mark| !missing.contains(*mark));
-        self.change(Change::Drop, &Vec::from_iter(newest_found.skip(KEPT).copied())).await
-    }
-
-    /// Gives up the `lost` items, and any that neither the directory nor the `roll` names. The directory gets the
-    /// roll's newest marks, and only the last step closes a gap.
-    pub async fn accept(&self, lost: &[Mark], roll: &[Mark]) -> io::Result<()> {
-        self.change(Change::Add, &self.keeper.read().await?.lacks(newest(roll))).await?;
-        self.change(Change::Drop, lost).await?;
-        let others = self.keeper.read().await?.lacks(roll);
-        self.keeper.change(Change::Accept(sum_of(&others))).await
-    }
 }
 
-fn newest(marks: &[Mark]) -> &[Mark] {
-    &marks[marks.len().saturating_sub(KEPT)..]
+impl Held {
+    /// Every note of an item with one of these marks, with its account, and whether it stands.
+    fn noted(&self, marks: RangeInclusive<Mark>) -> impl Iterator<Item = (PublicKey, Item, bool)> {
+        let first = Note::Stored(Item { mark: *marks.start(), tag: 0, inboxes: 0 });
+        let last = Note::Stored(Item { mark: *marks.end(), tag: u32::MAX, inboxes: u8::MAX });
+        self.accounts.iter().flat_map(move |(account, notes)| {
+            notes.range(first..=last).filter_map(move |note| match *note {
+                Note::Stored(item) => Some((*account, item, !notes.contains(&Note::GivenUp(item)))),
+                _ => None,
+            })
+        })
+    }
+
+    fn items(&self, marks: RangeInclusive<Mark>) -> impl Iterator<Item = (PublicKey, Item)> {
+        self.noted(marks).filter_map(|(account, item, stands)| stands.then_some((account, item)))
+    }
+
+    fn has_ever_had(&self, mark: Mark) -> bool {
+        self.noted(mark..=mark).next().is_some()
+    }
+
+    /// How many inboxes must have an item.
+    pub fn inboxes_with(&self, mark: Mark) -> u8 {
+        self.items(mark..=mark).map(|(_, item)| item.inboxes).max().unwrap_or(0)
+    }
+
+    /// Those that are not settled.
+    pub fn doubts(&self) -> impl Iterator<Item = (PublicKey, Doubt)> {
+        self.accounts.iter().flat_map(|(account, notes)| {
+            let doubts = notes.iter().rev().take_while(|note| matches!(note, Note::Doubt(_) | Note::Settled(_)));
+            doubts.filter_map(move |note| match *note {
+                Note::Doubt(doubt) if !notes.contains(&Note::Settled(doubt)) => Some((*account, doubt)),
+                _ => None,
+            })
+        })
+    }
+
+    /// Whether the roll has all that the directory of an earlier release had only a sum of. Later items follow those.
+    pub fn has_the_unnamed(&self) -> bool {
+        let Some(sums) = self.doubts().map(|(_, doubt)| doubt.unnamed).collect::<Option<Vec<_>>>() else {
+            return false;
+        };
+        let is_unnamed = |mark: &Mark| self.noted(*mark..=*mark).all(|(_, item, _)| item.tag != 0);
+        let (wanted, mut sum) = (sum_of(&sums), Mark::default());
+        sum == wanted
+            || self.names.iter().map(Name::mark).filter(is_unnamed).any(|mark| {
+                sum = sum_of([&sum, &mark]);
+                sum == wanted
+            })
+    }
 }
 
 #[cfg(test)]
 pub mod tests {
+    use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+
     use parking_lot::Mutex;
 
     use super::*;
 
-    /// `None` while it is down.
-    pub struct InMemory(pub Mutex<Option<Account>>);
+    const OWN: PublicKey = PublicKey([1; 32]);
+    pub const FORMER: PublicKey = PublicKey([2; 32]);
+
+    #[derive(Default)]
+    pub struct InMemory {
+        accounts: Mutex<BTreeMap<PublicKey, Arc<BTreeSet<Note>>>>,
+        /// It goes down after so many calls that add something.
+        pub calls_left: AtomicI32,
+    }
 
     impl InMemory {
         pub fn new() -> Arc<Self> {
-            Arc::new(Self(Some(Account::default()).into()))
+            Arc::new(Self { calls_left: i32::MAX.into(), ..Self::default() })
         }
     }
 
     impl Keeper for InMemory {
-        fn read(&self) -> BoxFuture<'_, io::Result<Account>> {
-            Box::pin(async { self.0.lock().clone().ok_or(io::ErrorKind::TimedOut.into()) })
+        fn read(&self) -> BoxFuture<'_, io::Result<Accounts>> {
+            Box::pin(async { Ok(self.accounts.lock().clone().into_iter().collect()) })
         }
 
-        fn read_others(&self) -> BoxFuture<'_, io::Result<Vec<Mark>>> {
-            Box::pin(async { Ok(Vec::new()) })
-        }
-
-        fn change(&self, change: Change) -> BoxFuture<'_, io::Result<()>> {
+        fn add(&self, account: Option<PublicKey>, notes: Vec<Note>) -> BoxFuture<'_, io::Result<()>> {
             Box::pin(async move {
-                let mut held = self.0.lock();
-                let held = held.as_mut().ok_or(io::ErrorKind::TimedOut)?;
-                // A call whose answer is lost is made again.
-                held.change(&change);
-                held.change(&change);
+                if !notes.is_empty() && self.calls_left.fetch_sub(1, Relaxed) <= 0 {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+                Arc::make_mut(self.accounts.lock().entry(account.unwrap_or(OWN)).or_default()).extend(notes);
                 Ok(())
             })
         }
-    }
-
-    #[tokio::test]
-    async fn the_roll_makes_up_the_sum_after_a_crash_before_it_was_written_and_after_a_file_is_sent_again() {
-        let (keeper, folder) = (InMemory::new(), tempfile::tempdir().unwrap());
-        let roll = Arc::new(Roll::in_folder(folder.path()));
-        let [cut_off, file] = ["files/ab", "files/cd"].map(|name| Name::at(name).unwrap());
-        keeper.change(Change::Add(vec![cut_off.mark()])).await.unwrap();
-        let off_site = OffSite::new(keeper.clone(), roll.clone());
-        for name in [&file, &file, &cut_off] {
-            off_site.note(name.clone()).await.unwrap();
-            keeper.change(Change::Drop(vec![cut_off.mark(), file.mark()])).await.unwrap();
-            let marks = Vec::from_iter(roll.read().unwrap().iter().map(Name::mark));
-            assert_eq!((marks.len(), keeper.read().await.unwrap().rest_in(&marks)), (2, Some(marks)));
-        }
-    }
-
-    #[tokio::test]
-    async fn no_flood_pushes_out_a_lost_items_mark_and_a_restored_directory_gets_the_newest_again() {
-        let (keeper, roll) = (InMemory::new(), Vec::from_iter((1..=KEPT as u64 + 10).map(u64::to_be_bytes)));
-        let unused = Roll::in_folder("unused".as_ref()).into();
-        let (off_site, held) = (OffSite::new(keeper.clone(), unused), || keeper.0.lock().clone().unwrap());
-        off_site.change(Change::Add, &roll).await.unwrap();
-        off_site.tidy(&held(), Some(&[]), &[roll[3]].into()).await.unwrap();
-        assert_eq!(held().marks, [&roll[3..4], &roll[10..]].concat());
-        assert!(held().rest_in(&roll).is_some() && held().rest_in(&roll[1..]).is_none());
-
-        *keeper.0.lock() =
-            Some(Account { marks: roll[roll.len() - 1..].to_vec(), sum: Some(sum_of(&roll)), has_gap: true });
-        off_site.tidy(&held(), held().rest_in(&roll[1..]).as_deref(), &BTreeSet::new()).await.unwrap();
-        assert!(held().has_gap);
-        off_site.tidy(&held(), held().rest_in(&roll).as_deref(), &BTreeSet::new()).await.unwrap();
-        assert_eq!(held(), Account { marks: roll[9..].to_vec(), sum: Some(sum_of(&roll)), has_gap: false });
-
-        off_site.accept(&roll[20..], &roll[5..20]).await.unwrap();
-        assert_eq!(held().marks, [&roll[9..20], &roll[5..9]].concat());
-        assert_eq!(held().sum, Some(sum_of(&roll[5..20])));
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Home, Identity, wire};
-use alibi_directory::marks::{Account, Mark};
+use alibi_directory::marks::Mark;
 use alibi_directory::{Marker, StoresFound};
 use alibi_inbox::Name;
 use alibi_inbox::roll::{self, Adopt, Attendance, Condition, Roll};
@@ -29,7 +29,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::{Config, INBOX, Service};
 use crate::connecting::{connect, connect_inbox};
-use crate::off_site::{Keeper, OffSite, catch_up};
+use crate::off_site::{Keeper, OffSite};
 
 const CALL_GAP: Duration = Duration::from_secs(120);
 /// A pause is at least this many times as long as the call before it.
@@ -45,7 +45,7 @@ pub struct Stored {
     inboxes: BTreeMap<String, String>,
 }
 
-/// The items that were said to be stored through an endpoint, and are in no store.
+/// The items that were said to be stored through an endpoint, and that an inbox which had them has lost.
 #[derive(Default)]
 pub struct Lost {
     pub names: BTreeSet<Name>,
@@ -56,6 +56,8 @@ pub struct Lost {
 #[derive(Default)]
 struct Called {
     lost: Lost,
+    /// How many inboxes still have each of those.
+    left: BTreeMap<Mark, u8>,
     /// Each store that is not whole, after the words that name it.
     unwhole: Vec<(String, Condition)>,
 }
@@ -147,7 +149,7 @@ impl Stored {
     /// What a call finds that begins now.
     pub async fn find(self: Arc<Self>) -> StoresFound {
         let found = match self.call().await {
-            Ok(Called { lost: Lost { names: missing, may_be_more }, unwhole }) => {
+            Ok(Called { lost: Lost { names: missing, may_be_more }, unwhole, .. }) => {
                 if !missing.is_empty() {
                     tracing::error!(items = missing.len(), "no store that can be read has items that were stored");
                 }
@@ -171,61 +173,28 @@ impl Stored {
         timeout(CALL_TIMEOUT, try_join_all(Vec::from_iter(self.inboxes.values().cloned().map(call)))).await?
     }
 
-    /// The items in the stores that the roll lacks, and whether every store was read.
-    async fn unrolled(&self, roll: &[Name]) -> io::Result<(Vec<Name>, bool)> {
-        let answers = self.ask(&roll.iter().cloned().collect(), Adopt::All).await?;
-        let are_read = answers.iter().all(|answer| !answer.stores.contains(&Condition::Unread));
-        Ok((answers.into_iter().flat_map(|answer| answer.adoptions).collect(), are_read))
-    }
-
-    /// Puts every item that the stores still have on the roll, since any may be one whose name was forgotten.
-    ///
-    /// An acceptance then gives up only what is gone, so a later list that has the new sum is whole.
-    async fn adopt_all(&self) -> io::Result<()> {
+    /// Puts every item that the stores still have on the roll, since any may be one whose name was forgotten. The witnesses
+    /// then get the roll, so only what is gone is given up.
+    async fn settle_doubts(&self) -> io::Result<()> {
         loop {
-            let (found, true) = self.unrolled(&self.roll.read()?).await? else {
+            let answers = self.ask(&self.roll.read()?.into_iter().collect(), Adopt::All).await?;
+            if answers.iter().any(|answer| answer.stores.contains(&Condition::Unread)) {
                 return Err(io::Error::other("a store cannot be read"));
-            };
+            }
+            let found = Vec::from_iter(answers.into_iter().flat_map(|answer| answer.adoptions));
             self.roll.note(&found)?;
             if found.len() < roll::MOST_LOST {
-                return Ok(());
+                break;
             }
         }
-    }
-
-    /// But for a gap, the directory lacks only old marks, and stores that have the newest items have not gone back.
-    /// With several inboxes, though, the newest may all be another's.
-    fn needs_every_mark(&self, held: &Account) -> bool {
-        held.has_gap || self.inboxes.len() > 1
-    }
-
-    /// What the directory and the roll hold. The stores fill a gap that the roll cannot, if their items make up the sum.
-    async fn gather(&self) -> io::Result<(Account, Vec<Name>, Vec<Mark>)> {
-        let (held, mut names, mut marks) = catch_up(&*self.off_site.keeper, self.roll.clone()).await?;
-        if self.needs_every_mark(&held) && held.sum.is_some() && held.rest_in(&marks).is_none() {
-            let (mut found, _) = self.unrolled(&names).await?;
-            let without = |others: BTreeSet<Mark>| {
-                let own = found.iter().map(Name::mark).filter(|mark| !others.contains(mark));
-                held.rest_among(&Vec::from_iter(marks.iter().copied().chain(own)))
-            };
-            // Two instances may both answer for an item, so the others' are left out only at a second try.
-            let rest = match without(BTreeSet::new()) {
-                None => without(self.off_site.keeper.read_others().await?.into_iter().collect()),
-                rest => rest,
-            };
-            let rest = BTreeSet::from_iter(rest.unwrap_or_default());
-            found.retain(|name| rest.contains(&name.mark()));
-            marks.extend(found.iter().map(Name::mark));
-            names.extend_from_slice(&found);
-            let roll = self.roll.clone();
-            spawn_blocking(move || roll.note(&found)).await??;
-        }
-        Ok((held, names, marks))
+        let held = self.off_site.read().await?;
+        self.off_site.mend(&held, |_| 0).await?;
+        self.off_site.settle_doubts(&held).await
     }
 
     /// The roll hears of an acceptance last. So if one is cut short, the next finds the same loss and does it all again.
     async fn lost(self: &Arc<Self>, accept: bool) -> anyhow::Result<Lost> {
-        let Called { lost, unwhole } = self.call().await.context("cannot ask the endpoint's inbox")?;
+        let Called { lost, left, unwhole } = self.call().await.context("cannot ask the endpoint's inbox")?;
         for (store, condition) in unwhole {
             ensure!(
                 lost.names.is_empty() || condition != Condition::Unread,
@@ -233,28 +202,27 @@ impl Stored {
             );
         }
         if accept && lost.may_be_more {
-            self.adopt_all().await.context("cannot put the items that are left on the endpoint's roll")?;
+            self.settle_doubts().await.context("cannot put the items that are left on the endpoint's roll")?;
         }
-        for address in self.inboxes.values().filter(|_| accept && !lost.names.is_empty()) {
-            let give_up = async { anyhow::Ok(roll::give_up(connect_inbox(address).await?, &lost.names).await?) };
-            timeout(CALL_TIMEOUT, give_up)
-                .await?
-                .context("the inbox cannot note that in its stores; mend them, or use `alibi inbox remove`")?;
-        }
-        if accept && (lost.may_be_more || !lost.names.is_empty()) {
-            let gone = BTreeSet::from_iter(lost.names.iter().map(Name::mark));
-            let left = Vec::from_iter(self.roll.read()?.iter().map(Name::mark).filter(|mark| !gone.contains(mark)));
-            self.off_site.accept(&Vec::from_iter(gone), &left).await?;
-            self.roll.accept_loss(&lost.names).context("cannot write to the endpoint's roll")?;
+        if accept && !lost.names.is_empty() {
+            for address in self.inboxes.values() {
+                let give_up = async { anyhow::Ok(roll::give_up(connect_inbox(address).await?, &lost.names).await?) };
+                timeout(CALL_TIMEOUT, give_up)
+                    .await?
+                    .context("the inbox cannot note that in its stores; mend them, or use `alibi inbox remove`")?;
+            }
+            self.off_site.give_up(&self.off_site.read().await?, &left).await?;
+            let gone = lost.names.iter().filter(|name| left[&name.mark()] == 0).cloned().collect();
+            self.roll.accept_loss(&gone).context("cannot write to the endpoint's roll")?;
         }
         Ok(lost)
     }
 
     /// Calls these names, and puts on the roll what the stores have that belongs there. That is the notes of adoption, the
     /// items that are back after an acceptance, and all that a service had before it was listed as an inbox.
-    async fn ask_and_adopt(self: &Arc<Self>, names: &BTreeSet<Name>, is_whole: bool) -> io::Result<Vec<Attendance>> {
-        // The one called `inbox` needs no listing. Unless the roll is whole, the sum may have an item that it lacks.
-        let mut unmet = Vec::from_iter(self.inboxes.keys().filter(|name| *name != INBOX && is_whole).cloned());
+    async fn ask_and_adopt(self: &Arc<Self>, names: &BTreeSet<Name>) -> io::Result<Vec<Attendance>> {
+        // The one called `inbox` needs no listing.
+        let mut unmet = Vec::from_iter(self.inboxes.keys().filter(|name| *name != INBOX).cloned());
         let roll = self.roll.clone();
         let read = move || {
             unmet.retain(|service| !roll.has_met(service));
@@ -281,23 +249,36 @@ impl Stored {
         if self.inboxes.is_empty() {
             return Ok(Called::default());
         }
-        let (held, names, marks) = self.gather().await?;
-        let names = BTreeSet::from_iter(names);
-        let rest = held.rest_in(&marks);
-        let answers = self.ask_and_adopt(&names, rest.is_some() && !held.has_gap).await?;
+        let held = self.off_site.read().await?;
+        let names = BTreeSet::from_iter(held.names.iter().cloned());
+        let answers = self.ask_and_adopt(&names).await?;
         let mut unwhole = Vec::new();
         for (service, answer) in self.inboxes.keys().zip(&answers) {
             let stores = (1..).zip(&answer.stores).filter(|(_, condition)| **condition != Condition::Whole);
             unwhole.extend(stores.map(|(number, condition)| (format!("store {number} of {service:?}"), *condition)));
         }
         let is_cut = answers.iter().any(|answer| answer.missing.len() >= roll::MOST_LOST);
-        // The roll does not say which inbox has an item. One that it lacks is named only by an inbox that had it.
-        let is_lost = |name: &&Name| !names.contains(name) || answers.iter().all(|it| it.missing.contains(name));
+        let count = |inboxes: usize| u8::try_from(inboxes).unwrap_or(u8::MAX);
+        let found = |name: &Name| count(answers.iter().filter(|answer| !answer.missing.contains(name)).count());
+        // A service's name may pass to another inbox, so only their number is kept. An item that the roll lacks is named
+        // only by an inbox that had it.
+        let is_lost = |name: &&Name| {
+            !names.contains(name) || found(name) < held.inboxes_with(name.mark()).clamp(1, count(answers.len()))
+        };
         let missing = BTreeSet::from_iter(answers.iter().flat_map(|answer| &answer.missing).filter(is_lost).cloned());
-        let unfound = missing.iter().map(Name::mark).collect();
-        self.off_site.tidy(&held, rest.as_deref(), &unfound).await?;
-        let may_be_more = (rest.is_none() || is_cut) && (self.needs_every_mark(&held) || !missing.is_empty());
-        Ok(Called { lost: Lost { names: missing, may_be_more }, unwhole })
+        let left =
+            missing.iter().map(|name| (name.mark(), if names.contains(name) { found(name) } else { 0 })).collect();
+        self.off_site.mend(&held, |name| if is_cut { 0 } else { found(name) }).await?;
+        let mut is_in_doubt = held.doubts().next().is_some();
+        if is_in_doubt && held.has_the_unnamed() {
+            self.off_site.settle_doubts(&held).await?;
+            is_in_doubt = false;
+        } else if is_in_doubt && held.doubts().all(|(_, it)| !it.has_gap) && answers.len() == 1 && missing.is_empty() {
+            // Stores that have the newest items have not gone back.
+            self.settle_doubts().await?;
+            is_in_doubt = false;
+        }
+        Ok(Called { lost: Lost { names: missing, may_be_more: is_in_doubt || is_cut }, left, unwhole })
     }
 }
 
@@ -314,11 +295,11 @@ async fn pass_asks(mut sender: impl AsyncRead + Unpin, inbox: &mut (impl AsyncWr
 
 /// Calls an endpoint's roll. The endpoint need not run.
 ///
-/// With `accept` the lost items leave its roll and the directory.
+/// With `accept` the lost items leave its roll and its account.
 pub async fn lost_items(home: &Home, accept: bool) -> anyhow::Result<Lost> {
     let config = home.config::<Config>()?;
     let node = Node::caller(&Identity::generate(), config.listen)?;
-    let marker = Marker::for_command(&home.identity()?, &node, &Network::of(home)?);
+    let marker = Marker::for_command(&home.identity()?, &node, &Network::of(home)?)?;
     Stored::new(&home.data(), &config.services, Arc::new(marker)).lost(accept).await
 }
 
@@ -356,16 +337,15 @@ async fn socket_pair() -> io::Result<(TcpStream, TcpStream)> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicI32, Ordering};
+    use std::sync::atomic::Ordering::Relaxed;
 
-    use alibi_directory::marks::{Change, sum_of};
+    use alibi_directory::marks::{Doubt, Item, Note, sum_of};
     use alibi_inbox::{Guests, Store};
     use alibi_protocol::upload::frame;
-    use futures_util::future::BoxFuture;
     use tempfile::TempDir;
 
     use super::*;
-    use crate::off_site::tests::InMemory;
+    use crate::off_site::tests::{FORMER, InMemory};
 
     #[tokio::test]
     async fn no_sender_hears_of_an_item_that_is_not_on_the_roll() {
@@ -387,145 +367,163 @@ mod tests {
         unwritable.pass_answers(&b"Stored as messages/2.txt\n"[..], &mut heard).await.unwrap_err();
         assert_eq!(heard, b"");
 
-        let cut_off = Stored::new(folder.path(), &BTreeMap::new(), Arc::new(InMemory(None.into())));
+        let cut_off = Stored::new(folder.path(), &BTreeMap::new(), Arc::new(InMemory::default()));
         assert_eq!(cut_off.note_reply(b"Stored as messages/3.txt\n").await, Err(Failure::NoReply));
     }
 
-    /// A directory that goes down after so many changes, and has these marks of another instance.
-    struct Failing(Arc<InMemory>, AtomicI32, parking_lot::Mutex<Vec<Mark>>);
-
-    impl Keeper for Failing {
-        fn read(&self) -> BoxFuture<'_, io::Result<Account>> {
-            self.0.read()
-        }
-
-        fn read_others(&self) -> BoxFuture<'_, io::Result<Vec<Mark>>> {
-            Box::pin(async { Ok(self.2.lock().clone()) })
-        }
-
-        fn change(&self, change: Change) -> BoxFuture<'_, io::Result<()>> {
-            match self.1.fetch_sub(1, Ordering::Relaxed) {
-                1.. => self.0.change(change),
-                _ => Box::pin(async { Err(ErrorKind::TimedOut.into()) }),
-            }
-        }
+    /// An endpoint, its inboxes and its witnesses.
+    struct Site {
+        folder: TempDir,
+        inboxes: Vec<String>,
+        witnesses: Arc<InMemory>,
     }
 
-    /// An inbox that has four items, behind an endpoint with no roll. A restored directory has the sum of those and of
-    /// the lost ones, but the marks only of the newest and of the `named` lost ones.
-    struct Gap {
-        stored: Arc<Stored>,
-        directory: Arc<Failing>,
-        kept: BTreeSet<Mark>,
-        _folder: TempDir,
-    }
+    impl Site {
+        fn new(inboxes: usize) -> Self {
+            let mut site =
+                Self { folder: tempfile::tempdir().unwrap(), inboxes: Vec::new(), witnesses: InMemory::new() };
+            site.inboxes = (0..inboxes).map(|number| site.start_inbox(&number.to_string())).collect();
+            site
+        }
 
-    async fn store_one(inbox: &str) -> Mark {
-        let (mut inbox, mut reply) = (TcpStream::connect(inbox).await.unwrap(), String::new());
-        inbox.write_all(b"news").await.unwrap();
-        inbox.shutdown().await.unwrap();
-        inbox.read_to_string(&mut reply).await.unwrap();
-        Name::at(reply.strip_prefix(INBOX_STORED).unwrap().trim_end()).unwrap().mark()
-    }
-
-    impl Gap {
-        async fn new(named: &[Mark], unnamed: &[Mark]) -> Self {
-            let (folder, mut kept) = (tempfile::tempdir().unwrap(), Vec::new());
-            let (store, any) = (Store::open(&folder.path().join("inbox")).unwrap(), (Ipv4Addr::LOCALHOST, 0).into());
+        fn start_inbox(&self, folder: &str) -> String {
+            let (store, any) =
+                (Store::open(&self.folder.path().join(folder)).unwrap(), (Ipv4Addr::LOCALHOST, 0).into());
             let (address, serving) = alibi_inbox::serve(store, any, Guests::default()).unwrap();
             tokio::spawn(serving);
-            for _ in 0..4 {
-                kept.push(store_one(&address.to_string()).await);
-            }
-            let sum = Some(sum_of(kept.iter().chain(named).chain(unnamed)));
-            let account = Account { marks: [named, &kept[3..]].concat(), sum, has_gap: true };
-            let directory =
-                Arc::new(Failing(InMemory(Some(account).into()).into(), i32::MAX.into(), Vec::new().into()));
-            let services = toml::from_str(&format!("inbox.address = '{address}'")).unwrap();
-            let stored = Stored::new(folder.path(), &services, directory.clone());
-            Self { stored, directory, kept: kept.into_iter().collect(), _folder: folder }
+            address.to_string()
         }
 
-        async fn assert_closed(&self) {
-            let lost = self.stored.lost(false).await.unwrap();
-            assert!(lost.names.is_empty() && !lost.may_be_more);
-            let Account { marks, sum, has_gap } = self.directory.read().await.unwrap();
-            assert_eq!((&BTreeSet::from_iter(marks), sum, has_gap), (&self.kept, Some(sum_of(&self.kept)), false));
-            assert_eq!(BTreeSet::from_iter(self.stored.roll.read().unwrap().iter().map(Name::mark)), self.kept);
+        fn endpoint(&self) -> Arc<Stored> {
+            let service = |(name, address)| format!("{name} = {{ address = '{address}', protocol = 'inbox' }}\n");
+            let services = String::from_iter([INBOX, "annex"].iter().zip(&self.inboxes).map(service));
+            Stored::new(self.folder.path(), &toml::from_str(&services).unwrap(), self.witnesses.clone())
+        }
+
+        /// Stores so many messages in the first inbox, of which the endpoint hears nothing.
+        async fn store(&self, count: usize) -> Vec<Name> {
+            let mut names = Vec::new();
+            while names.len() < count {
+                let (mut inbox, mut reply) = (TcpStream::connect(&self.inboxes[0]).await.unwrap(), String::new());
+                inbox.write_all(b"news").await.unwrap();
+                inbox.shutdown().await.unwrap();
+                inbox.read_to_string(&mut reply).await.unwrap();
+                names.push(Name::at(reply.strip_prefix(INBOX_STORED).unwrap().trim_end()).unwrap());
+            }
+            names
+        }
+
+        fn lose_roll(&self) {
+            std::fs::remove_file(self.folder.path().join("stored")).unwrap();
+        }
+
+        /// As the directory passes on an earlier release's account.
+        async fn inherit(&self, named: &[Name], unnamed: Option<&[Name]>, has_gap: bool) {
+            let items = named.iter().map(|name| Note::Stored(Item { mark: name.mark(), tag: 0, inboxes: 1 }));
+            let unnamed = unnamed.map(|names| sum_of(&Vec::from_iter(names.iter().map(Name::mark))));
+            let notes = items.chain([Note::Doubt(Doubt { id: 0, unnamed, has_gap })]).collect();
+            self.witnesses.add(Some(FORMER), notes).await.unwrap();
+        }
+
+        /// How many items are lost, and whether more may be.
+        async fn lost(&self, accept: bool) -> (usize, bool) {
+            let lost = self.endpoint().lost(accept).await.unwrap();
+            (lost.names.len(), lost.may_be_more)
+        }
+
+        /// The same if the whole site were lost.
+        async fn at_stake(&self) -> (usize, bool) {
+            Self { witnesses: self.witnesses.clone(), ..Self::new(self.inboxes.len()) }.lost(false).await
+        }
+    }
+
+    #[tokio::test]
+    async fn a_lost_roll_raises_no_alarm_and_hides_no_loss_beside_items_that_no_instance_names() {
+        for inboxes in [1, 2] {
+            let mut site = Site::new(inboxes);
+            site.endpoint().note(site.store(7).await.split_off(3)).await.unwrap();
+            site.lose_roll();
+            assert_eq!([site.lost(false).await, site.at_stake().await], [(0, false), (4, false)]);
+            site.lose_roll();
+            site.inboxes[0] = site.start_inbox("empty");
+            assert_eq!([site.lost(true).await, site.lost(false).await], [(4, false), (0, false)]);
+            assert_eq!(site.at_stake().await, (0, false));
+        }
+    }
+
+    #[tokio::test]
+    async fn the_loss_of_an_item_from_only_one_of_two_inboxes_is_reported_but_their_change_of_names_is_not() {
+        let mut site = Site::new(2);
+        site.endpoint().note(site.store(1).await).await.unwrap();
+        let copy = std::process::Command::new("cp").args(["-r", "0", "copy"]).current_dir(&site.folder).status();
+        assert!(copy.unwrap().success());
+        site.endpoint().note(site.store(1).await).await.unwrap();
+        site.inboxes[1] = site.start_inbox("copy");
+        assert_eq!(site.lost(false).await, (0, false));
+        site.inboxes.swap(0, 1);
+        assert_eq!(site.lost(false).await, (0, false));
+        site.lose_roll();
+        site.inboxes[0] = site.start_inbox("empty");
+        assert_eq!([site.lost(true).await, site.lost(false).await], [(1, false), (0, false)]);
+        assert_eq!(site.at_stake().await, (2, false));
+    }
+
+    #[tokio::test]
+    async fn an_item_that_is_stored_again_after_its_loss_was_accepted_is_missed_again() {
+        let (site, file) = (Site::new(1), Name::at("files/ab").unwrap());
+        for _ in 0..2 {
+            site.endpoint().note(vec![file.clone()]).await.unwrap();
+            assert_eq!([site.at_stake().await, site.lost(true).await], [(1, false); 2]);
+            assert_eq!(site.at_stake().await, (0, false));
+        }
+    }
+
+    #[tokio::test]
+    async fn witnesses_that_have_lost_marks_get_them_from_the_roll() {
+        let mut site = Site::new(1);
+        site.endpoint().note(site.store(3).await).await.unwrap();
+        site.witnesses = InMemory::new();
+        assert_eq!([site.lost(false).await, site.at_stake().await], [(0, false), (3, false)]);
+    }
+
+    #[tokio::test]
+    async fn an_earlier_releases_alarm_stands_until_the_roll_has_its_sum() {
+        let site = Site::new(1);
+        let (names, roll) = (site.store(5).await, Roll::in_folder(site.folder.path()));
+        site.inherit(&names[3..4], Some(&names[..3]), true).await;
+        assert_eq!(site.lost(false).await, (0, true));
+        roll.note(&names[..2]).unwrap();
+        assert_eq!(site.lost(false).await, (0, true));
+        roll.note(&names[2..]).unwrap();
+        assert_eq!([site.lost(false).await, site.at_stake().await], [(0, false), (5, false)]);
+    }
+
+    #[tokio::test]
+    async fn an_earlier_releases_newest_marks_are_enough_only_for_one_inbox_that_has_them() {
+        for (inboxes, is_sound, lost) in [(1, true, (0, false)), (2, true, (0, true)), (1, false, (1, true))] {
+            let mut site = Site::new(inboxes);
+            let names = site.store(4).await;
+            site.inherit(&names[3..], Some(&names[..3]), false).await;
+            if !is_sound {
+                site.inboxes[0] = site.start_inbox("empty");
+            }
+            assert_eq!(site.lost(false).await, lost);
+            assert_eq!(site.at_stake().await, if lost.1 { (1, true) } else { (4, false) });
         }
     }
 
     #[tokio::test]
     async fn an_acceptance_that_is_cut_short_at_any_step_is_finished_by_the_next() {
-        for (named, steps) in [(&[][..], 2), (&[[1; 8]], 3)] {
-            for cut in 0..=steps {
-                let gap = Gap::new(named, &[[2; 8]]).await;
-                gap.directory.1.store(cut, Ordering::Relaxed);
-                let is_done = gap.stored.lost(true).await.is_ok();
-                gap.directory.1.store(i32::MAX, Ordering::Relaxed);
-                gap.stored.lost(true).await.unwrap();
-                gap.assert_closed().await;
-                assert_eq!(is_done, cut == steps);
-            }
+        for cut in 0..=3 {
+            let site = Site::new(1);
+            site.store(4).await;
+            site.inherit(&[Name::of_mark([1; 8])], None, true).await;
+            site.witnesses.calls_left.store(cut, Relaxed);
+            assert_eq!(site.endpoint().lost(true).await.is_ok(), cut == 3);
+            site.witnesses.calls_left.store(i32::MAX, Relaxed);
+            site.lost(true).await;
+            assert_eq!([site.lost(false).await, site.at_stake().await], [(0, false), (4, false)]);
         }
-    }
-
-    #[tokio::test]
-    async fn the_stores_close_a_gap_only_if_they_have_every_item() {
-        Gap::new(&[], &[]).await.assert_closed().await;
-        let gap = Gap::new(&[], &[[2; 8]]).await;
-        for _ in 0..2 {
-            assert!(gap.stored.clone().find().await.may_be_more);
-        }
-        assert_eq!(gap.stored.roll.read().unwrap().len(), 1);
-    }
-
-    #[tokio::test]
-    async fn one_inboxs_newest_items_hide_no_loss_of_anothers_when_the_roll_is_lost() {
-        for lost in [&[][..], &[[2; 8]]] {
-            let (gap, folder) = (Gap::new(&[], lost).await, tempfile::tempdir().unwrap());
-            gap.directory.0.0.lock().as_mut().unwrap().has_gap = false;
-            let (store, any) = (Store::open(&folder.path().join("inbox")).unwrap(), (Ipv4Addr::LOCALHOST, 0).into());
-            let (emptied, serving) = alibi_inbox::serve(store, any, Guests::default()).unwrap();
-            tokio::spawn(serving);
-            let annex = &gap.stored.inboxes["inbox"];
-            let services =
-                format!("inbox.address = '{emptied}'\nannex = {{ address = '{annex}', protocol = 'inbox' }}");
-            let stored = Stored::new(folder.path(), &toml::from_str(&services).unwrap(), gap.directory.clone());
-            assert_eq!(stored.lost(false).await.unwrap().may_be_more, !lost.is_empty());
-            stored.lost(true).await.unwrap();
-            assert!(!stored.lost(false).await.unwrap().may_be_more);
-        }
-    }
-
-    /// Whether sound stores close a gap, if their first so many items are not in the endpoint's sum. Another instance
-    /// answers for so many of those.
-    async fn is_closed_beside(others: usize, anothers: usize, lost: &[Mark]) -> bool {
-        let gap = Gap::new(&[], &[]).await;
-        let last = store_one(&gap.stored.inboxes["inbox"]).await;
-        let (mut account, (found, _)) = (gap.directory.read().await.unwrap(), gap.stored.unrolled(&[]).await.unwrap());
-        let foreign = &account.lacks(&Vec::from_iter(found.iter().map(Name::mark)))[..others];
-        account.sum = Some(sum_of(gap.kept.iter().chain([&last]).chain(lost).filter(|mark| !foreign.contains(mark))));
-        *gap.directory.0.0.lock() = Some(account);
-        *gap.directory.2.lock() = foreign[..anothers].into();
-        !gap.stored.lost(false).await.unwrap().may_be_more
-    }
-
-    #[tokio::test]
-    async fn sound_stores_close_a_gap_although_they_have_one_or_two_items_that_were_never_confirmed() {
-        assert!(is_closed_beside(1, 0, &[]).await && is_closed_beside(2, 0, &[]).await);
-    }
-
-    #[tokio::test]
-    async fn sound_stores_close_a_gap_although_they_have_three_items_of_another_instance() {
-        assert!(is_closed_beside(3, 3, &[]).await && is_closed_beside(4, 2, &[]).await);
-        assert!(!is_closed_beside(3, 3, &[[2; 8]]).await);
-    }
-
-    #[tokio::test]
-    #[should_panic(expected = "a known issue")]
-    async fn known_issue_sound_stores_close_a_gap_although_they_have_three_items_that_no_instance_names() {
-        assert!(is_closed_beside(3, 0, &[]).await, "a known issue");
     }
 
     #[tokio::test]

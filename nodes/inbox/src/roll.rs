@@ -9,7 +9,7 @@
 //! roll again.
 //!
 //! A roll that is itself lost or old only names fewer items. It never raises a false alarm but by forgetting an acceptance.
-//! So the endpoint also calls the marks of its newest items, which the directory keeps for it.
+//! So the endpoint also calls the marks of its items, which the witnesses keep for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};

@@ -9,7 +9,7 @@ use alibi_base::{Hash, Identity, PublicKey};
 use alibi_directory::Follower;
 use alibi_records::Network;
 use alibi_records::receipts::tree::{Nodes, TreeHead};
-use alibi_records::receipts::{Checkpoint, Permit};
+use alibi_records::receipts::{Checkpoint, Day, Permit};
 use alibi_records::roster::Role;
 use alibi_replica::{Phase, Replica, Unavailable};
 use parking_lot::Mutex;
@@ -90,11 +90,13 @@ impl Reading {
     pub async fn losses(self: Arc<Self>, Losses { from, to }: Losses) -> Reply<(Vec<Loss>, BTreeSet<String>)> {
         let days = Filter { from, to, ..Filter::default() };
         // Hosts that were replaced hear from no endpoint. While they wait for one, their witnesses are told so.
-        let (answers, unheard) = self.directory.canvass(self.shard).await;
+        let (answers, mut unheard) = self.directory.canvass(self.shard).await;
         let (mut losses, size) =
             self.replica.read_witnessed(|log| (Vec::from_iter(log.losses()), log.tree().size)).await?;
-        let mut bookmarks = self.doubts();
-        bookmarks.extend(self.deposits().await?.into_iter().map(|(_, bookmark)| bookmark));
+        let (mut bookmarks, former) = (self.doubts(), self.former().await?);
+        bookmarks.extend(former.bookmarks.into_iter().map(|(_, bookmark)| bookmark));
+        let has_served = |last_day: &Option<Day>| last_day.is_none_or(|last| from <= Some(last));
+        unheard.extend(former.unheard.into_iter().filter(|(_, last_day)| has_served(last_day)).map(|(name, _)| name));
         for answer in answers {
             bookmarks.extend(alibi_base::codec::decode::<Vec<Bookmark>>(&answer).or(Err(Unavailable::CatchingUp))?);
         }

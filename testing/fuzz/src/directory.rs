@@ -4,9 +4,8 @@ use std::fs;
 use std::sync::LazyLock;
 
 use alibi_base::{Identity, PublicKey, codec, files};
-use alibi_directory::calls::{ChangeMarks, GetMarks};
-use alibi_directory::marks::{Change, Marks, Warrant};
-use alibi_proof::Disc;
+use alibi_directory::calls::{AddMarks, GetAccounts};
+use alibi_directory::marks::{Item, Note, Warrant};
 use alibi_records::receipts::Day;
 use alibi_records::roster::{Member, Role, Roster};
 use alibi_records::{Disowned, Network};
@@ -19,33 +18,20 @@ const OTHER: PublicKey = PublicKey([2; 32]);
 
 static SIGNER: LazyLock<Identity> = LazyLock::new(|| Identity::from_seed([7; 32]));
 
-/// A warrant speaks only for its signer and its caller, and changes no other endpoint's marks.
+/// A warrant speaks only for its signer and its caller.
 pub fn marks(input: &[u8]) -> bool {
-    let Some(calls) = values::<Result<ChangeMarks, GetMarks>>(input) else { return false };
-    let (mut marks, mut roster) = (Marks::default(), Roster::default());
-    for key in [SIGNER.public(), OTHER] {
-        let role = Role::Endpoint { surveyed: Disc::new("48.9,2.4".parse().unwrap(), 1000), steady: true };
-        roster.insert(Member { key, name: "paris".into(), role });
+    let Some(calls) = values::<Result<AddMarks, GetAccounts>>(input) else { return false };
+    for Ok(AddMarks { warrant, .. }) | Err(GetAccounts(warrant)) in calls {
+        assert_ne!(warrant.endpoint_of(&OTHER), Some(SIGNER.public()));
+        assert_ne!(warrant.endpoint_of(&CALLER), Some(OTHER));
     }
-    marks.change(&OTHER, Change::Add(vec![[0; 8]]), &roster);
-    let before = marks.of(&OTHER, &roster).unwrap();
-    for call in calls {
-        let (Ok(ChangeMarks(warrant, _)) | Err(GetMarks(warrant))) = &call;
-        let is_enrolled = |endpoint: &PublicKey| roster.is_node(endpoint);
-        assert_eq!(warrant.endpoint_of(&OTHER).filter(is_enrolled), None);
-        if let (Some(endpoint), Ok(ChangeMarks(_, change))) = (warrant.endpoint_of(&CALLER), call) {
-            marks.change(&endpoint, change, &roster);
-            assert_eq!(marks.of(&endpoint, &roster).is_some(), endpoint == SIGNER.public());
-        }
-    }
-    assert_eq!(marks.of(&OTHER, &roster), Some(before));
     true
 }
 
 pub fn marks_seeds() -> Vec<Vec<u8>> {
-    let warrant = Warrant::new(&SIGNER, &CALLER);
-    let change = |change: fn(_) -> Change| Ok(ChangeMarks(warrant.clone(), change(vec![[0; 8], [1; 8]])));
-    let calls = [change(Change::Add), Err(GetMarks(warrant.clone())), change(Change::Drop)];
+    let (warrant, item) = (Warrant::new(&SIGNER, &CALLER), Item { mark: [1; 8], tag: 1, inboxes: 1 });
+    let add = |note| Ok(AddMarks { warrant: warrant.clone(), account: SIGNER.public(), notes: vec![note] });
+    let calls = [add(Note::Stored(item)), Err(GetAccounts(warrant.clone())), add(Note::GivenUp(item))];
     vec![calls.iter().flat_map(codec::encode).collect()]
 }
 

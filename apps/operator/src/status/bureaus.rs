@@ -138,7 +138,7 @@ impl Instance {
         }
         if checkup.stores.as_ref().is_some_and(|stores| stores.may_be_more) {
             let why = "it may have stored items that it cannot name, so it cannot tell whether those are lost or sound; \
-                       put its roll back, or check the stores and run `alibi inbox lost --accept` at the bureau";
+                       check the stores, and run `alibi inbox lost --accept` at the bureau";
             problems.push(own((Cause::ItemsUnknown, why.into())));
         }
         for group in groups {

@@ -163,6 +163,11 @@ impl Cluster {
         self.links.lengthen(self.witnesses[witness].0, Duration::from_millis(150));
     }
 
+    /// Adds a delay to all that is sent to a replica.
+    pub fn slow_down(&self, host: usize, by: Duration) {
+        self.links.lengthen(self.listens[host], by);
+    }
+
     fn witnesses(&self) -> Witnesses {
         Witnesses::new(&self.node, &Network::read(&self.path("network.toml")).unwrap()).unwrap()
     }

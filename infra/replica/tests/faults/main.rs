@@ -13,6 +13,7 @@ mod operator;
 mod partial;
 mod restarts;
 mod seeded;
+mod slowness;
 mod table;
 mod upgraded;
 mod witnessed;

@@ -92,6 +92,15 @@ impl Call for Count {
     type Reply = Result<u64, Unavailable>;
 }
 
+/// Asks whether a confirmed read finds a loss on record.
+#[derive(Serialize, Deserialize)]
+pub struct HasLosses;
+
+impl Call for HasLosses {
+    const NAME: &'static str = "table.has-losses";
+    type Reply = Result<bool, Unavailable>;
+}
+
 /// Asks for the rows of one file.
 #[derive(Serialize, Deserialize)]
 pub struct ReadFile(pub u64);
@@ -170,6 +179,10 @@ impl Machine for Table {
     fn own_up(&self, head: &[u8]) -> io::Result<Option<Write>> {
         Ok((!self.descends_from(head)? && self.files.len(LOSSES) == 0).then_some(Write::NoteLoss))
     }
+
+    fn doubt(&self) -> Option<Write> {
+        Some(Write::NoteLoss)
+    }
 }
 
 /// The harness runs this test binary again, with this test's name, to get a replica that it can kill and pause.
@@ -225,6 +238,11 @@ fn serve(node: &Node, replica: Replica<Table>) {
             let place = replica.propose(&write).await?;
             replica.witnessed().await.map(|()| place)
         }
+    });
+    let asked = counter.clone();
+    node.serve_admitted(move |_, HasLosses| {
+        let replica = asked.clone();
+        async move { replica.read(|table| table.files.len(LOSSES) > 0).await }
     });
     node.serve_admitted(move |_, WitnessedCount| {
         let replica = careful_counter.clone();

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use alibi_base::PublicKey;
 use alibi_replica::{AdminError, Group, GroupError, Phase, Source, Status, Unavailable, examine, restore};
 use futures_util::future::select_all;
 use rustix::process::Signal;
@@ -9,7 +10,7 @@ use rustix::process::Signal;
 use crate::cluster::{Cluster, PATIENCE};
 use crate::history::History;
 use crate::restarts::A_WHILE;
-use crate::table::{LOSSES, WitnessedCount};
+use crate::table::{HasLosses, LOSSES, WitnessedCount};
 
 impl Cluster {
     pub async fn await_phase(&self, hosts: impl IntoIterator<Item = usize>, phase: Phase) {
@@ -310,7 +311,8 @@ async fn a_deposed_leader_does_not_take_its_successors_value_for_a_loss() {
     assert!(!std::fs::read_to_string(cluster.path(&format!("log-{deposed}"))).unwrap().contains("gone back"));
 }
 
-async fn two_of_five_are_not_forced_out(after_a_round: bool) {
+/// Three of five run, and one of them has an old disk. Only the other two hold the last write. Returns those two.
+async fn waiting_for_two(after_a_round: bool) -> (Cluster, History, [PublicKey; 2]) {
     let (mut cluster, history) =
         (Cluster::new(5).await, if after_a_round { History::witnessed() } else { History::default() });
     history.fill(&cluster.group(), 1, 1).await;
@@ -333,6 +335,12 @@ async fn two_of_five_are_not_forced_out(after_a_round: bool) {
         _ => false,
     };
     cluster.wait_for(0, "waiting for those two", awaits_them).await;
+    (cluster, history, dead)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_of_five_are_not_forced_out_while_they_alone_hold_what_was_saved() {
+    let (mut cluster, history, dead) = waiting_for_two(true).await;
     let refused = cluster.admin().stop_waiting_for(&dead).await;
     assert!(
         matches!(&refused, Err(AdminError::Refused(why)) if why.contains("has all that")),
@@ -342,13 +350,37 @@ async fn two_of_five_are_not_forced_out(after_a_round: bool) {
     history.check(&cluster, 0..5).await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn two_of_five_are_not_forced_out_while_they_alone_hold_what_was_saved() {
-    two_of_five_are_not_forced_out(true).await;
+impl Cluster {
+    /// Whether a loss is on record by the time that a replica first confirms a read.
+    async fn has_owned_up(&self, host: usize) -> bool {
+        let ask = async || self.node.call(self.peers[host], &HasLosses, PATIENCE).await.ok()?.ok();
+        let answer = async {
+            loop {
+                match ask().await {
+                    Some(answer) => return answer,
+                    None => tokio::time::sleep(Duration::from_millis(5)).await,
+                }
+            }
+        };
+        tokio::time::timeout(PATIENCE, answer).await.unwrap()
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "not refused: Ok")]
-async fn known_issue_two_of_five_are_not_forced_out_while_they_alone_hold_what_no_witness_has() {
-    two_of_five_are_not_forced_out(false).await;
+async fn forcing_out_two_of_five_that_alone_hold_what_no_witness_has_is_on_record_before_any_read() {
+    let (cluster, _, dead) = waiting_for_two(false).await;
+    cluster.admin().stop_waiting_for(&dead).await.unwrap();
+    assert_eq!(futures_util::future::join_all((0..3).map(|host| cluster.has_owned_up(host))).await, [true; 3]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn forcing_a_replica_out_of_a_group_that_works_records_no_loss() {
+    let mut cluster = Cluster::new(3).await;
+    let leader = cluster.settle(0..3).await;
+    let [dead, other] = [1, 2].map(|step| (leader + step) % 3);
+    cluster.kill(dead);
+    let term = cluster.wait_for(leader, "up", |_| true).await.term;
+    cluster.admin().force_without(&[cluster.peers[dead].key]).await.unwrap();
+    // A later leader cannot know that the group worked.
+    assert!(!cluster.has_owned_up(other).await || cluster.wait_for(other, "up", |_| true).await.term > term);
 }

@@ -15,8 +15,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{Follower, RETRY, TIMEOUT};
-use crate::deposits::{Answered, GetDeposits};
-use crate::{Deposit, Error};
+use crate::bureaus::GetFormer;
+use crate::{Deposit, Error, Former};
 
 /// An endpoint that runs finds a directory that has just started well within this time.
 const LISTED_TIME: Duration = Duration::from_secs(5);
@@ -69,15 +69,9 @@ impl Follower {
         self.0.deposits.get_or_init(|| Box::new(deposits));
     }
 
-    /// For log replicas: the bookmarks that former endpoints have left of this shard and of forgotten ones.
-    pub async fn deposits(&self, shard: u16) -> Result<Vec<(u16, Vec<u8>)>, Error> {
-        self.group().call_any(&GetDeposits(shard), TIMEOUT).await
-    }
-
-    /// For a shard's leader, once its witnesses hold its answer to these deposits.
-    pub async fn note_answered(&self, shard: u16, bookmarks: &[Vec<u8>]) -> Result<(), Error> {
-        let bookmarks = bookmarks.iter().map(|bookmark| Answered::name_of(bookmark)).collect();
-        self.group().call(&Answered { shard, bookmarks }, TIMEOUT).await
+    /// For log replicas, even from a closed directory.
+    pub async fn former_endpoints(&self, shard: u16) -> Result<Former, Error> {
+        self.group().call_any(&GetFormer(shard), TIMEOUT).await
     }
 
     /// For log replicas: the answers of the endpoints, and the names of those that gave none.

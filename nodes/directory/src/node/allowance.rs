@@ -123,7 +123,7 @@ mod tests {
 
     #[tokio::test(flavor = "multi_thread")]
     async fn the_leader_turns_away_an_address_that_keeps_changing() {
-        let (Lone { replica, identity, folder: _folder, witness: _witness }, allowances) =
+        let (Lone { replica, identity, folder: _folder, witness: _witness, .. }, allowances) =
             (Lone::start().await, Mutex::default());
         let application = |host: u8, run: u8, ticket_position| {
             let (key, claimed) = (PublicKey([host; 32]), "48.86,2.35".parse().unwrap());

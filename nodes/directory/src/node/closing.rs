@@ -5,11 +5,10 @@ use alibi_records::snapshot::SnapshotId;
 use alibi_replica::Unavailable;
 
 use super::Server;
+use crate::Bookmark;
 use crate::admissions::live_keys;
 use crate::calls::{Compare, Show};
-use crate::deposits::Answered;
-use crate::state::{Command, closing_above};
-use crate::{Bookmark, Deposit};
+use crate::state::closing_above;
 
 impl Server {
     pub(super) async fn check_bookmark(&self, caller: PublicKey, bookmark: Bookmark) -> Result<(), Unavailable> {
@@ -43,29 +42,6 @@ impl Server {
             && self.has_lost(signed.head.id()).await?
         {
             return Err(self.close(caller, signed.head.number).await);
-        }
-        Ok(())
-    }
-
-    /// An enrolled endpoint is asked before each audit.
-    pub(super) async fn take_deposit(self, caller: PublicKey, deposit: Deposit) -> Result<(), Unavailable> {
-        let kept = deposit.left_by(caller);
-        if self.replica.local(|state| !state.view.roster.is_node(&caller) && state.deposits.would_keep(&kept))?
-            && deposit.is_signed(caller, live_keys(&self.network.log_keys))
-        {
-            self.replica.propose(&Command::Deposit(kept)).await?;
-            let witnessed = self.replica.witnessed().await;
-            tracing::warn!(%caller, "an endpoint that is no member has left its bookmark of a shard");
-            return witnessed;
-        }
-        Ok(())
-    }
-
-    pub(super) async fn take_answer(self, _: PublicKey, answered: Answered) -> Result<(), Unavailable> {
-        if self.replica.local(|state| state.deposits.awaits(&answered))? {
-            let shard = answered.shard;
-            self.replica.propose(&Command::Answered(answered)).await?;
-            tracing::info!(shard, "a shard has answered for the bookmarks that were left of it");
         }
         Ok(())
     }

@@ -8,14 +8,14 @@ use alibi_records::snapshot::Delta;
 use serde::{Deserialize, Serialize};
 
 use super::released;
-use crate::deposits::{Answered, Kept};
+use crate::bureaus::{Fact, Kept};
 use crate::listing::Application;
 use crate::retention::Entry;
 use crate::succession::{RosterPart, Succession};
 use crate::surveys::{Boot, Dispatch};
 use crate::{Finding, Order, marks};
 
-/// Those that are called `Released` are only in the logs of releases up to 0.6.
+/// Those that are called `Released` are only in the logs of earlier releases.
 #[derive(Serialize, Deserialize)]
 pub enum Command {
     /// A [`Command::Found`] of a release up to 0.6, which leaves no survey open.
@@ -70,8 +70,7 @@ pub enum Command {
     Dispatch(PublicKey, Box<Dispatch>),
     /// Ends a restore.
     Succeed(Succession),
-    /// From this endpoint.
-    ChangeMarks(PublicKey, marks::Change),
+    ReleasedMarks(PublicKey, marks::released::Change),
     /// A node has seen what the directory lacks. It closes, and counts on from here.
     GoneBack(u64),
     /// The operator's word that the members are right, if the ledger admits it.
@@ -86,12 +85,16 @@ pub enum Command {
     RecallJoinings(Vec<u64>),
     /// Signed by the leader. It counts only if it follows the newest snapshot.
     Publish(Box<Delta>),
+    /// From release 0.8, or from one of its heads by a restore.
     Deposit(Kept),
-    Answered(Answered),
+    ReleasedAnswered(released::Answered),
     /// A new entry of the ledger, if the holds still have this mark.
     Enter(Arc<Entry>, Hash),
     /// Entries that another copy of the ledger has.
     Merge(Vec<Arc<Entry>>),
     /// Written by a restore, for an entry that was never witnessed.
     Withdraw(u64),
+    Learn(Vec<Fact>),
+    /// The witnesses have every endpoint's marks, or else a doubt, as of this `sound_from`.
+    Vouch(u64),
 }

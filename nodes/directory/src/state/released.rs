@@ -20,6 +20,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{Saved, State};
+use crate::bureaus::Kept;
 use crate::reporters::Reporters;
 use crate::trail::Trail;
 use crate::{Ledger, Listing, Order, View};
@@ -43,6 +44,9 @@ pub type Remember = (PublicKey, u64, Vec<(PublicKey, u32)>);
 pub type Accuse = (PublicKey, Option<SocketAddr>, Vec<(PublicKey, bool, u64)>, Duration);
 pub type Word = (PublicKey, u64, Option<Hash>, Option<Keys>);
 pub type Testify = (PublicKey, SignedHead, u64, Keys, Option<Vec<(PublicKey, u32)>>, bool);
+pub type Answered = (u16, BTreeSet<Hash>);
+/// Each with whether its shard had answered for it.
+pub type Deposits = BTreeMap<Kept, bool>;
 pub type Tidemark = (u16, Option<Vec<u8>>, Vec<u8>);
 
 /// How far each shard had come under release 0.6, by the directory and by the endpoints.

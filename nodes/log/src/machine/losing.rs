@@ -1,5 +1,7 @@
 //! The days that a shard has filed, and those of which it may lack records.
 
+use std::time::SystemTime;
+
 use alibi_base::Hash;
 use alibi_records::receipts::Day;
 use alibi_records::receipts::tree::Frontier;
@@ -77,6 +79,16 @@ impl Log {
     pub fn record_of_loss(&self, head: &Head, spans: Vec<Span>, is_of_this_epoch: bool) -> Option<Command> {
         let is_lacking = !spans.is_empty() || !self.has_holds_of(head);
         is_lacking.then_some(Command::Lacking { spans, hold_changes: head.hold_changes, is_of_this_epoch })
+    }
+
+    /// The record that it may lack receipts which it saved a moment after the last that it has.
+    pub(super) fn record_of_doubt(&self) -> Command {
+        let today = Day::of(SystemTime::UNIX_EPOCH + alibi_net::clock::wall());
+        let Day(date) = self.state.date.unwrap_or(today);
+        // Midnight may have passed on either side of the last date that it noted.
+        let first = self.state.segments.last().map_or(date, |it| it.day.0).clamp(date.saturating_sub(1), date);
+        let span = Span { first: Day(first), last: Day(today.0.clamp(date, date.saturating_add(1))), tree: None };
+        Command::Lacking { spans: vec![span], hold_changes: 0, is_of_this_epoch: false }
     }
 
     pub fn bookmark(&self, epoch: Epoch) -> Bookmark {

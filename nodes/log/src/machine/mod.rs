@@ -222,6 +222,10 @@ impl Machine for Log {
         let has_tree = self.has_tree_of(&head)?.unwrap_or_else(|| self.doubt(&head));
         Ok(self.record_of_loss(&head, self.lacking(&head, 0, has_tree), true))
     }
+
+    fn doubt(&self) -> Option<Command> {
+        Some(self.record_of_doubt())
+    }
 }
 
 impl Log {

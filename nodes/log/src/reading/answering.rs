@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::codec;
+use alibi_directory::Former;
 use alibi_replica::Unavailable;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -63,10 +64,15 @@ impl Reading {
         heads.into_iter().flatten().map(|head| Bookmark { signature: None, epoch, head, missing: 0 }).collect()
     }
 
-    /// The bookmarks of endpoints that the directory has forgotten or revoked, each with its shard.
-    pub(super) async fn deposits(&self) -> Result<Vec<(u16, Bookmark)>, Unavailable> {
-        let all = self.directory.deposits(self.shard).await.or(Err(Unavailable::CatchingUp))?;
-        all.iter().map(|(shard, bytes)| Ok((*shard, codec::decode(bytes).or(Err(Unavailable::CatchingUp))?))).collect()
+    /// What the endpoints that the directory has forgotten or revoked have left.
+    pub(super) async fn former(&self) -> Result<Former<Bookmark>, Unavailable> {
+        let all = self.directory.former_endpoints(self.shard).await.or(Err(Unavailable::CatchingUp))?;
+        let decode =
+            |(shard, bytes): &(u16, Vec<u8>)| Ok((*shard, codec::decode(bytes).or(Err(Unavailable::CatchingUp))?));
+        Ok(Former {
+            bookmarks: all.bookmarks.iter().map(decode).collect::<Result<_, Unavailable>>()?,
+            unheard: all.unheard,
+        })
     }
 
     pub async fn answer_for_deposits(self: Arc<Self>) {
@@ -77,18 +83,14 @@ impl Reading {
                 answered.clear();
                 continue;
             }
-            for (shard, bookmark) in self.deposits().await.unwrap_or_default() {
-                let bytes = codec::encode(&bookmark);
+            for (shard, bookmark) in self.former().await.map(|former| former.bookmarks).unwrap_or_default() {
                 if shard == self.shard
-                    && !answered.contains(&bytes)
+                    && !answered.contains(&bookmark)
                     && self.answer_for(&bookmark, Some(ARCHIVE_TIME)).await.is_ok()
-                    && self.replica.witnessed().await.is_ok()
                 {
-                    answered.push(bytes);
+                    tracing::info!("this shard has answered for a bookmark that a former endpoint left");
+                    answered.push(bookmark);
                 }
-            }
-            if !answered.is_empty() {
-                let _ = self.directory.note_answered(self.shard, &answered).await;
             }
         }
     }
