@@ -321,6 +321,7 @@ fn an_item_or_a_file_from_a_machine_whose_date_is_ahead_gets_a_tag_that_the_log_
     assert_eq!(room.fetch_all("edna"), [ids[1]]);
     room.run(&format!("verify edna-items/{}/certificate.json --network edna/network.toml --file note", ids[1])).ok();
     assert_eq!(room.tend_outbox(), [""; 0]);
+    room.run_until("audit --home edna --accept-proved-content", |ran| ran.code == Some(0));
 
     for earlier in [0, 1] {
         let told = room.until("send-file note --home ana", |told| told["stored_as"].is_string());

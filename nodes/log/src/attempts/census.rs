@@ -1,6 +1,7 @@
 //! Finding every attempt at an item, by asking every shard once each is found whole.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::time::Duration;
 
 use alibi_base::{Home, PublicKey};
@@ -30,6 +31,8 @@ pub struct Census {
     witnesses: Witnesses,
     /// A check may wait seconds for a bureau that is down, so questions share the latest if they can.
     latest: Arc<Mutex<Option<Arc<Check>>>>,
+    /// The earliest day that a question has asked for since a check last began, so that the next serves all that wait.
+    earliest: Arc<AtomicU16>,
 }
 
 /// What an audit from one day on would have found of the log as a whole.
@@ -44,7 +47,7 @@ struct Check {
 
 impl Census {
     pub fn new(node: Node, home: Home, directory: Follower, witnesses: Witnesses) -> Self {
-        Self { node, home, directory, witnesses, latest: Arc::default() }
+        Self { node, home, directory, witnesses, latest: Arc::default(), earliest: Arc::new(u16::MAX.into()) }
     }
 
     /// The item must have been stored for at least its `age`. `None` unless the directory, the witnesses and every shard answer.
@@ -69,10 +72,12 @@ impl Census {
     }
 
     async fn check(&self, from: Day, after: Instant) -> anyhow::Result<Arc<Check>> {
+        self.earliest.fetch_min(from.0, Relaxed);
         let mut latest = self.latest.lock().await;
         if let Some(check) = latest.as_ref().filter(|it| it.begun >= after && it.from <= from) {
             return Ok(check.clone());
         }
+        let from = from.min(Day(self.earliest.swap(u16::MAX, Relaxed)));
         let (begun, home) = (Instant::now(), self.home.clone());
         let network = spawn_blocking(move || Network::of(&home)).await??;
         let shards = Shards::for_node(&self.node, network, &self.witnesses, &self.directory).await?;

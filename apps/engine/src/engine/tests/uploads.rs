@@ -1,10 +1,11 @@
 //! An upload's steps, offered in the order in which `send-file` offers them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use alibi_proof::Timing;
 use alibi_protocol::service::{Exchange, Failure, Reply, Request, Step, Token, UPLOAD_PORT};
+use alibi_records::receipts::ItemTag;
 
 use super::sim::{ENDPOINT, LINK, Sim};
 use super::{TIMINGS, working_with};
@@ -71,6 +72,45 @@ fn an_upload_goes_on_at_another_instance_within_three_seconds() {
         // Under echo, nothing leaves for an instance that gives no cue.
         assert!(timing == Timing::Echo || !lost.is_empty(), "seed {seed}");
     }
+}
+
+#[test]
+fn claims_that_keys_wait_for_are_saved_promptly_and_still_share_their_runs() {
+    let (open, token) = (Step::Open { host: "inbox".into(), port: UPLOAD_PORT }, Token::default());
+    let bytes = vec![0; 500];
+    let piece =
+        Step::Exchange(Exchange { token, number: 0, floor: 0, consumed: 0, offset: 0, bytes, last: false, room: 100 });
+    // The longest time from a verdict to its saving, and the claims saved at once, on average.
+    let steady_upload = |item| {
+        let mut sim = working_with(1, |profile| profile.item = item);
+        sim.bureau.answers_streams = true;
+        assert_eq!(persist(&mut sim, 1, &open, 1), Reply::Opened(token));
+        sim.run_s(3);
+        sim.events.clear();
+        for _ in 0..600 {
+            sim.offer_request(Request::Stream { id: 1, step: piece.clone() });
+            sim.run(Duration::from_millis(10));
+        }
+        sim.run_s(5);
+        let (mut ended, mut savings, mut longest) = (BTreeMap::new(), BTreeSet::new(), Duration::ZERO);
+        for (at, event) in &sim.events {
+            match *event {
+                Event::Ended { tag, .. } => _ = ended.insert(tag, *at),
+                Event::Saved { tag: Some(tag), .. } => {
+                    longest = longest.max(at.at_most_since(ended[&tag]));
+                    savings.insert(*at);
+                }
+                _ => {}
+            }
+        }
+        (longest, ended.len() / savings.len())
+    };
+    let (gathered, prompt) = (steady_upload(None), steady_upload(Some(ItemTag([1; 16]))));
+    println!("{gathered:?}, and for an item {prompt:?}");
+    assert!(
+        prompt.0 < Duration::from_millis(300) && 2 * prompt.0 < gathered.0 && prompt.1 >= 4,
+        "{gathered:?} {prompt:?}"
+    );
 }
 
 #[test]
