@@ -137,11 +137,13 @@ impl Session {
             let why = "has orders that the directory has lost, and may be their only copy: back up into a new folder";
             ensure!(ledger.done.is_subset(&self.read_and_record().await?.1.done), "{} {why}", out.display());
         }
+        // Each group's copy then has the whole ledger.
+        self.retention().await?.look().await?;
         let (archive, mut incomplete) = (out.canonicalize()?.join(ARCHIVE), Ok(()));
         for group in &groups {
             let (node, folder) = (&self.node, out.join(group.to_string()));
             let copied = match group.shard {
-                Some(_) => back_up(node, &group.members, &folder, &archive, &holders).await,
+                Some(shard) => back_up(node, (shard, &group.members), &folder, &archive, &holders).await,
                 None => {
                     let admin = Admin::new(node, &group.members);
                     admin.backup_with(&folder, &holders, |_, _| Ok(Vec::new())).await.map(drop).map_err(Into::into)
@@ -159,8 +161,7 @@ impl Session {
         files::write_toml(&out.join(CONTENTS), &contents)?;
         make_private_folder(files::folder_of(&mark))?;
         files::write_durably(&mark, out.canonicalize()?.as_os_str().as_encoded_bytes())?;
-        // The folder thus learns of holds that an older release placed.
-        self.retention().await?.look().await.and(incomplete).map(|()| groups)
+        incomplete.map(|()| groups)
     }
 
     /// A day that has come, both by this machine's date and by that of most of the directory's replicas.

@@ -17,7 +17,6 @@ mod orders;
 mod peers;
 mod people;
 mod placing;
-mod prunes;
 mod replicas;
 mod reporters;
 mod restoring;

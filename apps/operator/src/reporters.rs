@@ -50,7 +50,8 @@ impl Folder {
     /// The directory as she last saw it, with its reporters.
     pub(crate) fn seen(&self) -> anyhow::Result<Seen> {
         let orders = self.orders()?;
-        Ok(Seen { former_nodes: orders.gone, ..orders.directory }.with(&self.table(&orders.book)?))
+        Ok(Seen { former_nodes: orders.gone, retention: orders.ledger, ..orders.directory }
+            .with(&self.table(&orders.book)?))
     }
 
     pub(crate) fn table(&self, book: &Book) -> anyhow::Result<Table> {

@@ -1,116 +1,103 @@
-//! Holds and pruning.
+//! Holds and pruning. Each is one entry in the directory's ledger.
 //!
-//! Shard 0 decides between changes of one hold. From there a change spreads, by its version, to the other shards and
-//! the operator's folder, so any command carries on what another has left, and none can take a hold back in time.
+//! Every command first merges the copies that the directory, the shards and her folder have, so it carries on what
+//! another has left, and whatever a restore took from one of them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use alibi_base::{BadInput, PublicKey};
-use alibi_log::calls::{
-    Doomed, EndPrune, FindPrunable, HeldSessions, IdleHolds, Refusal, Reply, Retain, Retained, Spare,
-};
-use alibi_log::{Filter, Hold, Pruned, is_archived};
-use alibi_records::receipts::Day;
+use alibi_directory::retention::{Body, Entry, Ledger, Prune, Reach};
+use alibi_log::calls::{Followed, GetLegacy, GiveCut, HeldSessions, IdleHolds, Refusal, Reply, Retain, Retained};
+use alibi_log::{Filter, Pruned, with_eve};
+use alibi_records::receipts::{Day, SessionId};
 use alibi_records::roster::Role;
 use alibi_replica::Group;
 use alibi_rpc::Call;
 use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
-use tokio::time::timeout;
 
 use crate::strays::{advice, started};
 use crate::{Folder, Session};
 
 const CALL_TIME: Duration = Duration::from_secs(120);
-/// After this, the folder's own list of shards will do.
-const DIRECTORY_TIME: Duration = Duration::from_secs(3);
 const MOST_HOLDS: usize = 200;
-pub(crate) const ADVICE_ON_LOST_HOLDS: &str = "Every receipt is held until you have repeated any hold that `alibi \
-     retention show` lacks, and run `alibi retention release lost-holds`";
-
-type Holds = BTreeMap<String, Hold>;
+/// So many fit in one entry.
+const MOST_FOLLOWED: usize = 100_000;
+const UNSURE: &str = "the directory did not confirm the order, but may have carried it out: run the command again";
 
 /// The log, as one command of the operator's sees it.
 pub struct Retention<'a> {
-    session: &'a Session,
-    shards: Vec<Group>,
+    pub(crate) session: &'a Session,
+    pub(crate) shards: Vec<Group>,
 }
 
 impl Session {
     pub async fn retention(&self) -> anyhow::Result<Retention<'_>> {
-        let known = Vec::from_iter(self.folder.groups()?.into_iter().skip(1));
         // A shard starts only once it is listed, so these are read first.
         let mut started = started(&self.witnesses()?.read_all(CALL_TIME).await.context("cannot read the witnesses")?);
-        let (listed, is_by_directory) =
-            match timeout(if known.is_empty() { CALL_TIME } else { DIRECTORY_TIME }, self.log_groups()).await {
-                Ok(Ok(listed)) => (listed, true),
-                Ok(Err(why)) if known.is_empty() => return Err(why),
-                _ => (known, false),
-            };
-        let mut shards = Vec::from_iter(listed.into_iter().map(|shard| shard.members));
-        let strays = started.split_off(&(shards.len() as u16));
-        for (&shard, voters) in &strays {
-            let listed = shards.len() as u16;
-            // Another copy of the folder may have added it.
-            let may_be_listed = !is_by_directory && shard == listed;
-            ensure!(may_be_listed, "this needs log-{shard} too: {}", advice(&strays, shard, listed));
-            shards.push(voters.clone());
+        let shards = Vec::from_iter(self.log_groups().await?.iter().map(|it| Group::new(&self.node, &it.members)));
+        let (strays, listed) = (started.split_off(&(shards.len() as u16)), shards.len() as u16);
+        if let Some(&shard) = strays.keys().next() {
+            bail!("this needs log-{shard} too: {}", advice(&strays, shard, listed));
         }
         ensure!(!shards.is_empty(), "the directory lists no log");
-        Ok(Retention {
-            session: self,
-            shards: shards.iter().map(|replicas| Group::new(&self.node, replicas)).collect(),
-        })
+        Ok(Retention { session: self, shards })
     }
 }
 
 impl Retention<'_> {
-    async fn call<T, C: Call<Reply = Reply<T>>>(&self, shard: usize, call: &C) -> anyhow::Result<T> {
+    pub(crate) async fn call<T, C: Call<Reply = Reply<T>>>(&self, shard: usize, call: &C) -> anyhow::Result<T> {
         let reply = self.shards[shard].call(call, CALL_TIME).await;
         Ok(reply.with_context(|| format!("log shard {shard} did not take the order"))??)
     }
 
-    /// Each shard's state, and the newest version of each hold. The folder keeps all that the shards have done.
-    pub async fn look(&self) -> anyhow::Result<(Vec<Retained>, Holds)> {
-        let states = try_join_all((0..self.shards.len()).map(|shard| self.call(shard, &Retain::Look))).await?;
-        let holds = self.session.folder.record(|orders| {
-            orders.log.learn(&states);
-            orders.log.holds.clone()
-        })?;
-        Ok((states, holds))
+    async fn call_all<T, C: Call<Reply = Reply<T>>>(&self, call: &C) -> anyhow::Result<Vec<T>> {
+        try_join_all((0..self.shards.len()).map(|shard| self.call(shard, call))).await
     }
 
-    /// The same, and every shard then has those holds or newer. The states are from before that.
-    async fn spread(&self) -> anyhow::Result<(Vec<Retained>, Holds)> {
-        let (states, holds) = self.look().await?;
+    /// Each shard's state, and the ledger. The directory, her folder and every shard then have all of that.
+    pub async fn look(&self) -> anyhow::Result<(Vec<Retained>, Ledger)> {
+        let (states, Session { folder, directory, .. }) = (self.call_all(&Retain::Look).await?, self.session);
+        let mut ledger = self.session.extract().await?.retention;
+        let (orders, mut all) = (folder.orders()?, ledger.clone());
+        for copy in states.iter().map(|state| &state.ledger).chain([&orders.ledger]) {
+            let news = copy.entries().filter(|entry| !ledger.has(entry.id));
+            all.add(news.filter(|entry| entry.is_signed(&folder.network.operator_keys)).cloned());
+        }
+        let unconverted = (0..self.shards.len()).filter(|shard| !all.has_converted(*shard as u16));
+        let legacies = try_join_all(unconverted.map(|shard| self.call(shard, &GetLegacy))).await?;
+        if !legacies.is_empty() {
+            let (finished, operator) = (folder.finished_prunes()?, folder.home().identity()?);
+            all = all.joined(&orders.released.convert(&legacies, &finished, Day::of(SystemTime::now()), &operator));
+        }
+        let news = all.batches_beyond(&ledger);
+        if !news.is_empty() {
+            for entries in news {
+                let refused = "the directory refuses entries of the ledger: its network.toml lacks an operator key";
+                ensure!(directory.merge(entries).await.context(UNSURE)?, refused);
+            }
+            ledger = self.session.extract().await?.retention;
+        }
         for (shard, state) in states.iter().enumerate() {
-            for (name, hold) in holds.iter().filter(|(name, hold)| state.holds.get(*name) != Some(hold)) {
-                self.call(shard, &Retain::Hold { name: name.clone(), hold: hold.clone() }).await?;
+            for entries in ledger.batches_beyond(&state.ledger) {
+                self.call(shard, &Retain::Learn(entries)).await?;
             }
         }
-        Ok((states, holds))
+        Ok((states, ledger))
     }
 
-    /// Changes a hold, if `check` allows that of the log as it finds it.
-    async fn change(
-        &self,
-        name: &str,
-        filter: Option<Filter>,
-        check: impl Fn(&[Retained], &Holds) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()> {
-        loop {
-            let (states, holds) = self.spread().await?;
-            check(&states, &holds)?;
-            let hold = Hold { version: holds.get(name).map_or(0, |old| old.version) + 1, filter: filter.clone() };
-            let decided = self.call(0, &Retain::Hold { name: name.into(), hold: hold.clone() }).await?.holds;
-            if decided.get(name) == Some(&hold) {
-                return self.spread().await.map(drop);
-            }
-            // Otherwise this order may have been carried out before the other, and must not be again after it.
-            let lost = decided.get(name).is_some_and(|other| other.version == hold.version);
-            ensure!(lost, "another command changed the hold {name:?} at the same time: see `alibi retention show`");
+    /// Returns false if the holds are no longer as in that ledger. Otherwise every copy has the entry.
+    async fn enter(&self, body: Body, ledger: &Ledger) -> anyhow::Result<bool> {
+        let entry = Entry::sign(rand::random(), body, &self.session.folder.home().identity()?);
+        let is_entered = self.session.directory.enter(entry, ledger.holds_mark()).await.context(UNSURE)?;
+        if is_entered {
+            let unrecorded =
+                "the order was carried out, but a restore could undo it until `alibi retention show` succeeds";
+            self.session.extract().await.context(unrecorded)?;
+            self.look().await.context("the order was carried out, and each shard will learn of it")?;
         }
+        Ok(is_entered)
     }
 
     /// It must keep something that is known, unless the operator says that she means receipts as yet `unseen`.
@@ -118,16 +105,21 @@ impl Retention<'_> {
         if !unseen {
             self.check_meant(&filter).await?;
         }
-        let check = |_: &[Retained], holds: &Holds| match holds.get(name).and_then(|hold| hold.filter.as_ref()) {
-            Some(held) if *held != filter => {
-                Err(BadInput(format!("the hold {name:?} is already on {held}; choose another name")).into())
+        loop {
+            let (_, ledger) = self.look().await?;
+            let namesakes =
+                Vec::from_iter(ledger.holds().filter(|(_, other, _)| *other == name).map(|(.., held)| held));
+            if namesakes.contains(&&filter) {
+                return Ok(());
             }
-            None if holds.values().filter(|hold| hold.filter.is_some()).count() >= MOST_HOLDS => {
-                Err(Refusal::TooManyHolds.into())
+            if let Some(held) = namesakes.first() {
+                bail!(BadInput(format!("the hold {name:?} is already on {held}; choose another name")));
             }
-            _ => Ok(()),
-        };
-        self.change(name, Some(filter.clone()), check).await
+            ensure!(ledger.holds().count() < MOST_HOLDS, Refusal::TooManyHolds);
+            if self.enter(Body::Hold { name: name.into(), filter: filter.clone() }, &ledger).await? {
+                return Ok(());
+            }
+        }
     }
 
     /// A mistyped story, key or day would keep nothing. Each story and each key is checked by itself.
@@ -139,7 +131,7 @@ impl Retention<'_> {
         };
         // A reporter who was revoked is known by her receipts.
         let hers = |key| Filter { clients: Some([key].into()), ..Filter::default() };
-        idle.extend(self.unknown_reporters(hold.clients.clone().unwrap_or_default()).await?.into_iter().map(hers));
+        idle.extend(self.unknown_reporters(hold.clients.clone().unwrap_or_default())?.into_iter().map(hers));
         let mut unsure = None;
         for shard in 0..self.shards.len() {
             if idle.is_empty() {
@@ -162,105 +154,109 @@ impl Retention<'_> {
         }
     }
 
-    async fn unknown_reporters(&self, mut keys: BTreeSet<PublicKey>) -> anyhow::Result<BTreeSet<PublicKey>> {
+    /// Her folder has just heard of all from the directory.
+    fn unknown_reporters(&self, mut keys: BTreeSet<PublicKey>) -> anyhow::Result<BTreeSet<PublicKey>> {
         if !keys.is_empty() {
-            // The folder or the log may know her without the directory.
-            let _ = timeout(DIRECTORY_TIME, self.session.extract()).await;
-            if let Ok(table) = self.session.folder.table(&self.session.folder.orders()?.book) {
-                keys.retain(|key| table.get(key).is_none_or(|member| member.role != Role::Client));
-            }
+            let table = self.session.folder.table(&self.session.folder.orders()?.book)?;
+            keys.retain(|key| table.get(key).is_none_or(|member| member.role != Role::Client));
         }
         Ok(keys)
     }
 
+    /// It ends each hold of that name that stands as it begins.
     pub async fn release(&self, name: &str) -> anyhow::Result<()> {
-        let check = |states: &[Retained], holds: &Holds| {
-            // A release that was cut short has reached only some shards.
-            let mut everywhere = states.iter().map(|state| &state.holds).chain([holds]);
-            let is_held = everywhere.any(|holds| holds.get(name).is_some_and(|hold| hold.filter.is_some()));
-            is_held.then_some(()).ok_or(BadInput(format!("there is no hold called {name:?}")).into())
-        };
-        self.change(name, None, check).await
+        loop {
+            let (_, ledger) = self.look().await?;
+            let holds = Vec::from_iter(ledger.holds().filter(|(_, other, _)| *other == name).map(|(id, ..)| id));
+            let &hold = holds.first().ok_or_else(|| BadInput(format!("there is no hold called {name:?}")))?;
+            if self.enter(Body::Release { hold }, &ledger).await? && holds.len() == 1 {
+                return Ok(());
+            }
+        }
     }
 
-    /// Deletes every segment from before that day which no hold needs. With `keep_days`, it must also be that much
-    /// older than today by the clocks of most of its shard's replicas.
+    /// Prunes every receipt from before that day which no hold keeps. With `keep_days`, it must also be that much
+    /// older than today by the clocks of most of each shard's replicas.
+    ///
+    /// `deleted` hears of each segment that is gone. Returns what else to tell the operator.
     pub async fn prune(
         &self,
         before: Day,
         keep_days: Option<u16>,
-        mut done: impl FnMut(&Pruned),
-    ) -> anyhow::Result<()> {
-        for shard in 0..self.shards.len() {
-            while !self.prune_shard(shard, &FindPrunable { before, keep_days }, &mut done).await? {}
+        mut deleted: impl FnMut(&Pruned),
+    ) -> anyhow::Result<Vec<String>> {
+        let (earlier, mut ledger) = self.look().await?;
+        let dates = earlier.iter().map(|state| state.today.clone()).collect::<Result<BTreeSet<_>, _>>()?;
+        let (&first, &date) = dates.first().zip(dates.last()).context("the directory lists no log")?;
+        let before = keep_days.map_or(before, |days| before.min(Day(first.0.saturating_sub(days))));
+        let (cuts, by) =
+            (self.call_all(&GiveCut { before, date }).await?, self.session.folder.home().identity()?.public());
+        let reach = Reach::Before { day: before, cuts: BTreeMap::from_iter((0..).zip(cuts)) };
+        let mut notes = loop {
+            let closed = "the directory may have lost a hold, and takes no prune until you have repeated any that `alibi \
+                          retention show` lacks, and run `alibi admin confirm-members`";
+            ensure!(!self.session.directory.is_closed().await.context(crate::session::UNREAD)?, closed);
+            let (keeps, undated) = self.keeps(&ledger, before).await?;
+            if self.enter(Body::Prune(Prune { by, date, reach: reach.clone(), keeps }), &ledger).await? {
+                let note = |name| {
+                    format!(
+                        "The hold {name:?} keeps its receipts of every day, since the log cannot tell which sessions began or went on outside its dates."
+                    )
+                };
+                break Vec::from_iter(undated.into_iter().map(note));
+            }
+            ledger = self.look().await?.1;
+        };
+        for (shard, earlier) in earlier.iter().enumerate() {
+            let mut state = self.call(shard, &Retain::Delete).await?;
+            while !state.is_done {
+                state = self.call(shard, &Retain::Delete).await?;
+            }
+            let had = BTreeSet::from_iter(earlier.deleted.iter().map(|it| it.leaves.start));
+            state.deleted.iter().filter(|it| !had.contains(&it.leaves.start)).for_each(&mut deleted);
         }
         self.session.delete_spent_copies(Folder::lock).await?;
-        self.session.folder.delete_pruned_copies()
+        self.salvage_old_data(|note| notes.push(note)).await.map(|()| notes)
     }
 
-    /// A session goes on in another shard when its own is full or silent, so every shard has a say.
-    async fn prunable(&self, shard: usize, age: &FindPrunable, holds: &Holds) -> anyhow::Result<Vec<Doomed>> {
-        let mut doomed = self.call(shard, age).await?;
-        let holds = Vec::from_iter(holds.values().filter_map(|hold| hold.filter.clone()));
-        for other in (0..self.shards.len()).filter(|other| *other != shard) {
-            doomed = match self.sparing(other, &holds, shard, doomed.clone()).await {
-                // What it cannot read may have had any session that a hold takes.
-                Err(why) if is_archived(&why) => {
-                    let (from, to) = (doomed.iter().map(|it| it.day).min(), doomed.iter().map(|it| it.day).max());
-                    let unbounded = Vec::from_iter(holds.iter().map(|hold| Filter { from, to, ..hold.clone() }));
-                    self.sparing(shard, &unbounded, shard, doomed).await?
+    /// What the holds keep of the days before that one, and the names of those that had to lose their dates.
+    async fn keeps(&self, ledger: &Ledger, before: Day) -> anyhow::Result<(Vec<Filter>, Vec<String>)> {
+        let (mut keeps, mut undated, mut followed) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for (_, name, hold) in ledger.holds() {
+            let mut keep = with_eve(hold);
+            if hold.from.or(hold.to).is_some() {
+                match self.followed(&keep, before, MOST_FOLLOWED - followed.len()).await? {
+                    Some(sessions) => followed.extend(sessions),
+                    None => (undated.push(name.into()), (keep.from, keep.to) = (None, None)).0,
                 }
-                left => left?,
-            };
+            }
+            keeps.push(keep);
         }
-        Ok(doomed)
+        keeps.extend((!followed.is_empty()).then(|| Filter { sessions: Some(followed), ..Filter::default() }));
+        Ok((keeps, undated))
     }
 
-    /// Those of a shard's `doomed` that have none of the sessions which the holds keep in the shard `of`.
-    async fn sparing(
-        &self,
-        of: usize,
-        holds: &[Filter],
-        shard: usize,
-        mut doomed: Vec<Doomed>,
-    ) -> anyhow::Result<Vec<Doomed>> {
-        let (mut after, mut has_more) = (None, true);
-        while has_more && !doomed.is_empty() {
-            let held = self.call(of, &HeldSessions { holds: holds.into(), after }).await?;
-            (after, has_more) = (held.last().copied(), held.len() == HeldSessions::MOST);
-            if !held.is_empty() {
-                doomed = self.call(shard, &Spare { sessions: held.into_iter().collect(), doomed }).await?;
+    /// The sessions that an audit of a hold's days would follow to others. `None` if they are unknown, or too many.
+    ///
+    /// A session goes on in another shard when its own is full or silent, so every shard has a say.
+    async fn followed(&self, hold: &Filter, before: Day, most: usize) -> anyhow::Result<Option<BTreeSet<SessionId>>> {
+        let mut followed = BTreeSet::new();
+        for shard in 0..self.shards.len() {
+            let (mut after, mut has_more) = (None, true);
+            while has_more {
+                let Some(held) = self.call(shard, &HeldSessions { hold: hold.clone(), after }).await? else {
+                    return Ok(None);
+                };
+                (after, has_more) = (held.last().copied(), held.len() == HeldSessions::MOST);
+                if !held.is_empty() {
+                    let hold = Filter { sessions: Some(held.into_iter().collect()), ..hold.clone() };
+                    followed.extend(self.call_all(&Followed { hold, before }).await?.into_iter().flatten());
+                }
+                if followed.len() > most {
+                    return Ok(None);
+                }
             }
         }
-        Ok(doomed)
-    }
-
-    /// Returns false if it stopped because a hold has changed.
-    async fn prune_shard(
-        &self,
-        shard: usize,
-        age: &FindPrunable,
-        done: &mut impl FnMut(&Pruned),
-    ) -> anyhow::Result<bool> {
-        let (_, holds) = self.spread().await?;
-        ensure!(!Hold::stands_in(&holds), "the log may have lost a hold. {ADVICE_ON_LOST_HOLDS}");
-        let doomed = self.prunable(shard, age, &holds).await?.into_iter();
-        let orders = doomed.map(|doomed| (Some(doomed.leaves.start), Retain::Prune(doomed)));
-        for (start, order) in orders.chain([(None, Retain::PruneStrays(*age))]) {
-            // The other shards were asked about these holds only. And one that was placed without the directory may
-            // not have reached a new shard.
-            if self.shards.len() > 1 && self.call(0, &Retain::Look).await?.holds != holds {
-                return Ok(false);
-            }
-            let state = match self.call(shard, &order).await {
-                Err(why) if why.downcast_ref() == Some(&Refusal::Changed) => return Ok(false),
-                other => other?,
-            };
-            self.session.folder.record(|orders| orders.log.learn(std::slice::from_ref(&state)))?;
-            let records = state.pruned.iter().map(|it| &it.record);
-            records.filter(|pruned| Some(pruned.leaves.start) == start).for_each(&mut *done);
-        }
-        self.session.folder.note_prune(self.call(shard, &EndPrune(*age)).await?)?;
-        Ok(true)
+        Ok(Some(followed))
     }
 }

@@ -186,6 +186,14 @@ pub enum Action {
         /// Restore the directory although no copy has your last orders; it then admits nobody until `confirm-members`
         #[arg(long)]
         give_up_lost_orders: bool,
+        /// Have a shard serve without first taking back what its archive has; audits then fail for those days
+        #[arg(long)]
+        without_archive: bool,
+    },
+    /// Give the running log the receipts that it lacks, from a backup or an old disk
+    Salvage {
+        /// A folder that `backup` wrote, or that of a stopped log replica
+        source: PathBuf,
     },
     /// Put new keys in use for signing snapshots and checkpoints
     ChangeKeys {
@@ -369,13 +377,17 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
         Action::Backup { out } => {
             session(folder)?.backup(&out).await?.iter().for_each(|group| println!("Backed up {group}"))
         }
-        Action::Restore { source, group, replace, give_up_lost_orders } => {
-            let asked = Restore { source, groups: group, replace, give_up_orders: give_up_lost_orders };
+        Action::Restore { source, group, replace, give_up_lost_orders, without_archive } => {
+            let asked =
+                Restore { source, groups: group, replace, give_up_orders: give_up_lost_orders, without_archive };
             let homes = session(folder)?.restore(&asked, |note| println!("{note}")).await?;
             println!(
                 "The old replicas of these groups now confirm no session and no order. Each group goes on once all of its replicas run, and at least half on these."
             );
             to_start(&homes);
+        }
+        Action::Salvage { source } => {
+            session(folder)?.retention().await?.salvage(&source, |note| println!("{note}")).await?
         }
         Action::ChangeKeys { only_spares } => {
             session(folder)?

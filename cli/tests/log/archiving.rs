@@ -138,7 +138,7 @@ async fn two_folders_on_one_disk_apart_from_the_replicas_count_once_and_a_backup
 
     let replicas = Vec::from_iter((0..REPLICAS).map(|number| room.rig.log_peer(0, number).unwrap()));
     let [copy, archive] = ["copy", "backed-up"].map(|name| room.rig.path().join(name));
-    alibi_log::archiving::back_up(&room.rig.node, &replicas, &copy, &archive, &Default::default()).await.unwrap();
+    alibi_log::archiving::back_up(&room.rig.node, (0, &replicas), &copy, &archive, &Default::default()).await.unwrap();
     assert!(archive.read_dir().is_ok_and(|mut shards| shards.next().is_some()));
     assert_eq!(room.await_archive("a leader", is_named).await.dropped_bytes, 0);
 }

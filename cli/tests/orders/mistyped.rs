@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use alibi_base::PublicKey;
 use alibi_records::receipts::Day;
 
-use crate::common::{DIRECTORY_PORTS, Network, eventually};
+use crate::common::{Network, eventually};
 
 fn mistyped(mut key: PublicKey) -> PublicKey {
     key.0[20] ^= 1;
@@ -14,7 +14,7 @@ fn mistyped(mut key: PublicKey) -> PublicKey {
 
 #[test]
 fn a_hold_takes_only_the_key_of_a_reporter_or_of_receipts() {
-    let mut network = Network::start();
+    let network = Network::start();
     ["ana", "bo"].iter().for_each(|name| network.join(name));
     network.prove("ana", "harbour", "news");
     let [ana, bo] = ["ana", "bo"].map(|home| network.key_in(home));
@@ -22,8 +22,6 @@ fn a_hold_takes_only_the_key_of_a_reporter_or_of_receipts() {
     hold(&network, "slip", mistyped(ana)).fails(2, "nothing was held");
     eventually("a hold on a newcomer", || Some(hold(&network, "new", bo)).filter(|it| it.code == Some(0)).ok_or(()));
     network.say("admin revoke ana").ok();
-    DIRECTORY_PORTS.iter().for_each(|port| network.kill(&format!("directory-{port}")));
-    hold(&network, "quiet", bo).ok();
     assert!(!hold(&network, "revoked", ana).ok().contains("slip"));
 }
 

@@ -4,7 +4,6 @@ use std::fs;
 use std::process::Command;
 use std::time::SystemTime;
 
-use alibi_log::calls::{FindPrunable, Retain};
 use alibi_records::receipts::Day;
 
 use crate::FOLDER;
@@ -103,14 +102,8 @@ async fn prune_hold_and_restore(names_groups: bool) {
     network.join("ana");
     network.prove("ana", "harbour", "hello");
     network.say("admin backup backup").ok();
-    let key = alibi_base::Home::new(network.path(FOLDER)).identity().unwrap();
-    let (keys, before) = (network.keys(), Day(Day::of(SystemTime::now()).0 + 1));
-    let node = alibi_rpc::Node::caller(&key, keys.directory[0].address).unwrap();
-    let shard = alibi_replica::Group::new(&node, &alibi_directory::log_shards(&node, &keys).await.unwrap()[0]);
-    let wait = std::time::Duration::from_secs(60);
-    for doomed in shard.call(&FindPrunable { before, keep_days: None }, wait).await.unwrap().unwrap() {
-        shard.call(&Retain::Prune(doomed), wait).await.unwrap().unwrap();
-    }
+    let session = alibi_operator::Session::open(alibi_operator::Folder::open(&network.path(FOLDER)).unwrap()).unwrap();
+    session.retention().await.unwrap().prune(Day(Day::of(SystemTime::now()).0 + 1), None, |_| ()).await.unwrap();
     network.run(&["join", &invitation, "--home", "bo"]).ok();
     assert!(network.say("retention hold later --story harbour --unseen").ok().contains("no receipts"));
 

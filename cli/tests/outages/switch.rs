@@ -82,7 +82,7 @@ pub struct Switch {
 }
 
 impl Switch {
-    fn start(ip: Ipv4Addr) -> Self {
+    pub fn start(ip: Ipv4Addr) -> Self {
         let socket = Arc::new(UdpSocket::bind((ip, 0)).unwrap());
         let SocketAddr::V4(address) = socket.local_addr().unwrap() else { unreachable!() };
         let switch = Self { address, socket: socket.clone(), cuts: Arc::default(), delays: Arc::default() };

@@ -64,7 +64,7 @@ impl Network {
     #[tokio::main]
     pub(crate) async fn prune_everything(&self) {
         let session = Session::open(Folder::open(&self.path("alibi-network")).unwrap()).unwrap();
-        session.retention().await.unwrap().prune(Day(Day::of(SystemTime::now()).0 + 1), None, |_| ()).await.unwrap()
+        session.retention().await.unwrap().prune(Day(Day::of(SystemTime::now()).0 + 1), None, |_| ()).await.unwrap();
     }
 
     fn restart_log(&mut self) {
@@ -141,7 +141,8 @@ fn a_restore_takes_back_what_was_archived_after_its_backup() {
     network.stop("log");
     network.restore(&["backup", "--group", "log-0"]);
     network.await_status("archive: ");
-    assert!(network.audit("later").1 >= 1);
+    let (audit, found) = network.audit("later");
+    assert!(found >= 1 && !audit.out.contains(crate::losing::LOST), "{audit:?}");
 }
 
 #[test]
@@ -203,6 +204,25 @@ fn a_restore_takes_back_a_held_story_that_lies_between_pruned_segments() {
     network.run(&["admin", "backup", "backup"]).ok();
 }
 
+#[test]
+fn a_restored_shard_serves_nobody_until_it_sees_its_stores() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.archive_in(["a", "b"]);
+    network.prove_and_drop("later");
+    network.stop("log");
+    let stores = ["a", "b"].map(|store| (network.path(store), network.path(&format!("unmounted {store}"))));
+    stores.iter().for_each(|(store, away)| fs::rename(store, away).unwrap());
+    let told = network.run(&["admin", "restore", "backup", "--group", "log-0"]).ok();
+    stores.iter().for_each(|(store, _)| fs::create_dir(store).unwrap());
+    network.start_listed(&told);
+    network.await_problem("archive_down", "--without-archive");
+    stores.iter().for_each(|(store, away)| fs::rename(away, store).unwrap());
+    network.await_status("archive: ");
+    network.audit("later").0.ok();
+}
+
 /// The story `later` is then only in the stores `a` and `b`.
 fn restored_without_its_stores() -> Network {
     restored_without_its_stores_after(|_| ())
@@ -216,11 +236,7 @@ fn restored_without_its_stores_after(last: fn(&Network)) -> Network {
     network.prove_and_drop("later");
     last(&network);
     network.stop("log");
-    let stores = ["a", "b"].map(|store| (network.path(store), network.path(&format!("unmounted {store}"))));
-    stores.iter().for_each(|(store, away)| fs::rename(store, away).unwrap());
-    let told = network.run(&["admin", "restore", "backup", "--group", "log-0"]).ok();
-    stores.iter().for_each(|(store, away)| fs::rename(away, store).unwrap());
-    network.start_listed(&told);
+    network.restore(&["backup", "--group", "log-0", "--without-archive"]);
     network
 }
 

@@ -128,7 +128,7 @@ fn the_operators_folder_shows_no_receipt_once_a_restored_shard_runs_on_its_hosts
 }
 
 #[test]
-fn a_prune_deletes_a_restores_copies_but_none_that_a_replica_runs_from_or_that_was_set_aside() {
+fn a_prune_deletes_a_restores_copies_and_what_it_set_aside_but_none_that_a_replica_runs_from() {
     let mut network = Network::start();
     network.join("ana");
     network.prove("ana", "harbour", "hello");
@@ -144,6 +144,6 @@ fn a_prune_deletes_a_restores_copies_but_none_that_a_replica_runs_from_or_that_w
     let with = |folder: &str| Vec::from_iter(homes.iter().filter(|home| home.join(folder).exists()).cloned());
     network.start_node(&replicas[0]);
     network.run(&["retention", "prune", "--keep-days", "30"]).ok();
-    assert_eq!([with("data"), with("data.old-1")], [&homes[..1], &homes[..]]);
+    assert_eq!([with("data"), with("data.old-1")], [&homes[..1], &[]]);
     assert!(network.audit("harbour").1 >= 1);
 }

@@ -59,6 +59,7 @@ fn receipts_and_losses_take_the_date_of_a_majority_of_the_shard() {
         let (backup, date) = (network.open_backup("backup/log-0"), codec::encode(&Some(in_days(10))));
         backup.saved().unwrap().windows(date.len()).position(|bytes| bytes == date).ok_or(())
     });
+    network.prove("ana", "harbour", "lost");
     let replicas = network.stop("log");
     network.run(&["admin", "restore", "backup", "--group", "log-0"]).ok();
     for (name, port) in replicas.iter().zip(LOG_PORTS) {

@@ -176,20 +176,6 @@ impl Network {
 }
 
 #[test]
-fn the_bureau_is_heard_when_only_a_hold_is_lost() {
-    let mut network = Network::start();
-    network.join("ana");
-    network.prove("ana", "harbour", "kept");
-    let (old, file) =
-        (network.copy_disks(&["log", WITNESS]), network.home_of("endpoint-7400").join("data/log-bookmarks"));
-    network.run(&["retention", "hold", "case", "--story", "harbour"]).ok();
-    // A bookmark ends with its numbers of changes to the holds, and of missing spans.
-    eventually("a bookmark with the hold", || fs::read(&file).unwrap().ends_with(&[1, 0]).then_some(()).ok_or(()));
-    network.roll_back(&old);
-    eventually("status says so", || network.run(&["status", "--json"]).out.find("group_gone_back").ok_or(()));
-}
-
-#[test]
 fn the_bureau_is_heard_when_a_shard_goes_back_with_every_witness() {
     let mut network = Network::start();
     network.join("ana");
@@ -269,7 +255,7 @@ fn a_bureau_that_is_down_holds_up_no_audit_of_a_new_shard_or_of_one_that_restart
 }
 
 #[test]
-fn a_restore_says_that_it_lacks_a_hold_which_only_the_lost_disks_and_a_lost_folder_had() {
+fn a_restore_lacks_no_hold_that_was_placed_after_its_copy_from_a_folder_that_is_lost() {
     let mut network = Network::start();
     network.run(&["retention", "hold", "first", "--story", "sued", "--unseen"]).ok();
     network.run(&["admin", "backup", "backup"]).ok();
@@ -277,10 +263,10 @@ fn a_restore_says_that_it_lacks_a_hold_which_only_the_lost_disks_and_a_lost_fold
     let old_orders = fs::read(&orders).unwrap();
     network.run(&["retention", "hold", "second", "--story", "harbour", "--unseen"]).ok();
     network.stop("log");
-    let restore = ["admin", "restore", "backup", "--group", "log-0"];
-    assert!(!network.run(&restore).ok().contains("had a hold"));
     fs::write(&orders, old_orders).unwrap();
-    assert!(network.run(&restore).ok().contains("had a hold"));
+    network.restore(&["backup", "--group", "log-0"]);
+    let shown = network.run(&["retention", "show"]).ok();
+    assert!(shown.contains("first") && shown.contains("second") && !shown.contains("lost-holds"), "{shown}");
 }
 
 #[test]

@@ -30,7 +30,7 @@ use std::process::Command;
 use std::time::SystemTime;
 
 use alibi_log::Shards;
-use alibi_log::calls::{FindPrunable, Retain};
+use alibi_log::calls::Retain;
 use alibi_operator::{Folder, Session};
 use alibi_records::receipts::Day;
 use common::{ANCHORS, BUREAU, FAR, Network, PLACE, Ran, eventually};
@@ -56,8 +56,11 @@ impl Network {
         let editor = format!("editor-{}", rand::random::<u32>());
         self.add_editor(&editor);
         let ran = self.run(&["audit", "--home", &editor, "--story", story, "--never", FAR, "--export", "all.jsonl"]);
-        self.run(&["verify", "all.jsonl", "--network", "alibi-network/network.toml"]).ok();
-        (ran, self.exported("all.jsonl").len())
+        let found = self.exported("all.jsonl").len();
+        if found > 0 {
+            self.run(&["verify", "all.jsonl", "--network", "alibi-network/network.toml"]).ok();
+        }
+        (ran, found)
     }
 
     fn snapshot(&self) -> u64 {
@@ -170,15 +173,17 @@ async fn a_restored_shard_keeps_holds_and_deletes_again_what_was_pruned() {
     network.stop("log");
     network.restore(&["backup", "--group", "log-0"]);
     // This passes the folder by, so the shard itself must know.
-    let holds = shards.read(0, &Retain::Look).await.unwrap().holds;
-    assert_eq!(Vec::from_iter(holds.iter().filter_map(|(name, it)| it.filter.as_ref().map(|_| name))), ["case-17"]);
-    assert!(shards.read(0, &FindPrunable { before: tomorrow, keep_days: None }).await.unwrap().is_empty());
+    let ledger = shards.read(0, &Retain::Look).await.unwrap().ledger;
+    assert_eq!(Vec::from_iter(ledger.holds().map(|(_, name, _)| name)), ["case-17"]);
+    let session = Session::open(folder).unwrap();
+    session.retention().await.unwrap().prune(tomorrow, None, |gone| panic!("{gone}")).await.unwrap();
 
     network.run(&["retention", "release", "case-17"]).ok();
-    Session::open(folder).unwrap().retention().await.unwrap().prune(tomorrow, None, |_| ()).await.unwrap();
+    session.retention().await.unwrap().prune(tomorrow, None, |_| ()).await.unwrap();
     network.stop("log");
     network.restore(&["backup", "--group", "log-0"]);
-    assert_eq!(shards.read(0, &Retain::Look).await.unwrap().oldest, None);
+    assert_eq!(network.audit("sued").1, 0);
+    assert_eq!(shards.read(0, &Retain::Delete).await.unwrap().oldest, None);
 }
 
 #[test]

@@ -1,96 +1,97 @@
-//! A prune takes away nothing by which a held receipt's loss could yet be shown.
+//! Whatever is lost or found, a held receipt stays and a pruned one stays away.
 
-use std::time::{Duration, SystemTime};
+use std::fs;
+use std::path::PathBuf;
 
-use alibi_base::{Home, Peer};
-use alibi_log::calls::FindPrunable;
-use alibi_records::receipts::Day;
-use alibi_replica::{Group, GroupError};
-use alibi_rpc::Node;
-
-use crate::common::{LOG_PORTS, Network, WITNESS, eventually};
-
-impl Network {
-    /// How many segments a prune of everything would delete.
-    #[tokio::main(flavor = "current_thread")]
-    async fn prunable(&self) -> Result<usize, GroupError> {
-        let key = |port| Home::new(self.home_of(&format!("log-{port}"))).identity().unwrap().public();
-        let replicas = LOG_PORTS.map(|port| Peer { key: key(port), address: self.address(port).parse().unwrap() });
-        let operator = Home::new(self.path("alibi-network")).identity().unwrap();
-        let node = Node::caller(&operator, replicas[0].address).unwrap();
-        let call = FindPrunable { before: Day(Day::of(SystemTime::now()).0 + 1), keep_days: None };
-        Ok(Group::new(&node, &replicas).call(&call, Duration::from_secs(1)).await?.unwrap().len())
-    }
-
-    /// Nothing can be pruned until the operator says that no hold is missing.
-    #[track_caller]
-    fn holds_everything_until_released(&self) {
-        self.await_status("log-0");
-        assert_eq!(eventually("a prune", || self.prunable()), 0);
-        self.run(&["retention", "prune", "--keep-days", "1"]).fails(1, "may have lost a hold");
-        self.run(&["retention", "release", "lost-holds"]).ok();
-        assert_eq!(eventually("a prune", || self.prunable()), 1);
-    }
-}
+use crate::common::{Network, WITNESS, eventually};
 
 #[test]
-fn under_a_hold_a_bureau_that_is_down_stops_no_prune_and_a_shard_that_went_back_prunes_nothing() {
+fn a_held_receipt_that_old_disks_had_lost_at_a_prune_is_salvaged_and_the_pruned_one_beside_it_is_not() {
     let mut network = Network::start();
     network.join("ana");
     network.prove("ana", "harbour", "hello");
     network.run(&["retention", "hold", "case", "--story", "sued", "--unseen"]).ok();
-    network.run(&["admin", "backup", "backup"]).ok();
-    network.kill("endpoint-7400");
-    network.stop("log").iter().for_each(|name| network.start_node(name));
-    assert_eq!(eventually("a prune", || network.prunable()), 1);
-
-    network.start_node("endpoint-7400");
+    let old = network.copy_disks(&["log", WITNESS]);
     eventually("a send", || Some(network.send("ana", "sued", "held")).filter(|it| it.code == Some(0)).ok_or(()));
-    network.kill("endpoint-7400");
-    network.put_shard_on("backup/log-0");
+    network.run(&["admin", "backup", "newer"]).ok();
+    network.roll_back(&old);
     eventually("status says so", || network.run(&["status", "--json"]).out.find("group_gone_back").ok_or(()));
-    assert!(network.prunable().is_err(), "a held receipt was saved in that segment");
+    network.kill("endpoint-7400");
+    network.prune_everything();
+    assert!(network.run(&["admin", "salvage", "newer"]).ok().contains("log-0 took back"));
+    assert!(network.run(&["admin", "salvage", "newer"]).ok().contains("log-0 took back 0 receipts"));
+    assert!(network.audit("sued").1 >= 1 && network.audit("harbour").1 == 0);
+    network.run(&["admin", "salvage", "ana"]).fails(2, "no sound backup");
 }
 
 #[test]
-fn a_backup_that_has_a_hold_which_the_shard_has_lost_is_not_overwritten() {
+fn a_hold_that_is_lost_with_the_directory_and_the_folder_comes_back_from_a_shard_and_no_backup_of_it_is_overwritten() {
     let mut network = Network::start();
     network.run(&["admin", "backup", "older"]).ok();
-    std::fs::copy(network.path("alibi-network/orders"), network.path("orders")).unwrap();
+    fs::copy(network.path("alibi-network/orders"), network.path("orders")).unwrap();
     network.run(&["retention", "hold", "case", "--story", "harbour", "--unseen"]).ok();
-    network.add_editor("eve");
     network.run(&["admin", "backup", "newer"]).ok();
-    network.stop("log");
-    std::fs::copy(network.path("orders"), network.path("alibi-network/orders")).unwrap();
-    network.restore(&["older", "--group", "log-0"]);
-    network.run(&["admin", "backup", "newer"]).fails(1, "which the shard has lost");
-
     network.stop("directory");
-    std::fs::copy(network.path("orders"), network.path("alibi-network/orders")).unwrap();
-    network.restore(&["older", "--group", "directory", "--give-up-lost-orders"]);
+    fs::copy(network.path("orders"), network.path("alibi-network/orders")).unwrap();
+    let restore = ["admin", "restore", "older", "--group", "directory", "--give-up-lost-orders"];
+    network.run(&restore[..5]).fails(2, "know of orders");
+    let told = network.run(&restore).ok();
+    network.start_listed(&told);
+    eventually("the directory runs", || network.run(&["admin", "members"]).out.find("tower").ok_or(()));
+    network.run(&["retention", "prune", "--keep-days", "1"]).fails(1, "may have lost a hold");
+    network.confirm_members();
+    assert!(network.run(&["retention", "prune", "--keep-days", "1"]).ok().contains("hold \"case\""));
     network.run(&["admin", "backup", "newer"]).fails(1, "orders that the directory has lost");
 }
 
 #[test]
-fn a_hold_that_is_lost_with_the_shard_the_witness_and_the_folder_lets_nothing_be_pruned_after_a_restore() {
+fn a_hold_that_is_lost_with_the_shard_the_witness_and_the_folder_still_keeps_its_receipts() {
     let mut network = Network::start();
     network.join("ana");
     network.prove("ana", "harbour", "held");
     network.run(&["admin", "backup", "backup"]).ok();
     let (old, orders) = (network.copy_disks(&["log", WITNESS]), network.path("alibi-network/orders"));
-    let (old_orders, bookmarks) =
-        (std::fs::read(&orders).unwrap(), network.home_of("endpoint-7400").join("data/log-bookmarks"));
+    let old_orders = fs::read(&orders).unwrap();
     network.run(&["retention", "hold", "case", "--story", "harbour"]).ok();
-    // A bookmark ends with its numbers of changes to the holds, and of missing spans.
-    eventually("a bookmark", || std::fs::read(&bookmarks).unwrap().ends_with(&[1, 0]).then_some(()).ok_or(()));
     network.roll_back(&old);
-    network.await_gone_back();
-    eventually("the witness hears of it", || network.run(&["retention", "show"]).code.filter(|it| *it == 0).ok_or(()));
-    std::fs::write(&orders, old_orders).unwrap();
-
     network.stop("log");
-    let told = network.run(&["admin", "restore", "backup", "--group", "log-0"]).ok();
+    fs::write(&orders, old_orders).unwrap();
+    let restore = ["admin", "restore", "backup", "--group", "log-0"];
+    let told = eventually("a restore", || Some(network.run(&restore)).filter(|it| it.code == Some(0)).ok_or(())).out;
     network.start_listed(&told);
-    network.holds_everything_until_released();
-    assert!(told.contains("had a hold"), "{told}");
+    network.prune_everything();
+    assert!(network.audit("harbour").1 >= 1);
+}
+
+/// Each has the stories `harbour` and `lost`, and the shard only the first.
+fn with_data_set_aside() -> (Network, Vec<PathBuf>) {
+    let mut network = Network::start();
+    network.join("ana");
+    network.prove("ana", "harbour", "hello");
+    network.run(&["admin", "backup", "backup"]).ok();
+    network.prove("ana", "lost", "hello");
+    let replicas = network.stop("log");
+    network.restore(&["backup", "--group", "log-0"]);
+    network.await_status("log-0");
+    let aside = replicas.iter().map(|name| network.home_of(name).join("data.old-1")).collect();
+    (network, aside)
+}
+
+#[test]
+fn a_prune_salvages_the_held_story_from_the_data_that_a_restore_set_aside_and_deletes_that() {
+    let (network, aside) = with_data_set_aside();
+    network.run(&["retention", "hold", "case", "--story", "lost", "--unseen"]).ok();
+    network.prune_everything();
+    assert!(!aside.iter().any(|data| data.exists()));
+    assert!(network.audit("lost").1 >= 1 && network.audit("harbour").1 == 0);
+}
+
+#[test]
+fn data_that_a_restore_set_aside_stays_if_it_is_damaged_and_status_names_it() {
+    let (network, aside) = with_data_set_aside();
+    fs::write(aside[0].join("manifest"), "rotten").unwrap();
+    let named = format!("{} cannot be read", aside[0].strip_prefix(network.path("")).unwrap().display());
+    assert!(network.run(&["retention", "prune", "--keep-days", "1"]).ok().contains(&named));
+    assert_eq!(Vec::from_iter(aside.iter().map(|data| data.exists())), [true, false, false]);
+    network.await_status(&named);
 }

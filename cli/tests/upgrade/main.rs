@@ -2,11 +2,14 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod converting;
 mod items;
 mod marks;
 mod mixing;
 mod opening;
 mod storing;
+#[path = "../outages/switch.rs"]
+mod switch;
 
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener};

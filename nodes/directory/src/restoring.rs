@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::head::Head;
 use crate::listing::anchors_of;
+use crate::retention::{self, Body};
 use crate::state::{Command, State};
 use crate::succession::{PARTS, RosterPart, Succession};
 use crate::{Ledger, Legacy, Table, View};
@@ -37,6 +38,9 @@ pub struct Seen {
     /// The keys of former nodes, which her folder keeps apart too.
     #[serde(skip)]
     pub former_nodes: BTreeSet<PublicKey>,
+    /// And her copy of the ledger.
+    #[serde(skip)]
+    pub retention: retention::Ledger,
 }
 
 impl Seen {
@@ -45,6 +49,7 @@ impl Seen {
             orders,
             joinings: Vec::new(),
             former_nodes: BTreeSet::new(),
+            retention: retention::Ledger::default(),
             position: view.position,
             snapshot: view.snapshot(),
             members: view.roster.members().cloned().collect(),
@@ -101,6 +106,10 @@ impl<'a> Restoring<'a> {
                 is_dropped
             });
         }
+        // A release or a prune counts only once it is witnessed. If it was, a shard gives it back.
+        source.omit::<State>(register, |command, _| {
+            matches!(command, Command::Enter(entry, _) if !seen.retention.has(entry.id) && !matches!(entry.body, Body::Hold { .. }))
+        });
         Ok(Self {
             copy: source.replay(&())?,
             source,
@@ -160,7 +169,14 @@ impl<'a> Restoring<'a> {
         // An order that is given up stays owed until the next, or a second restore could give editors their stories back.
         let Legacy { reached, last_order, key_changes, joinings, marks, deposits, .. } = legacy.clone();
         let last = Command::Succeed(Succession { start, reached, last_order, key_changes, joinings, marks, closes });
-        let recalled = orders.chain(joined).chain((0..PARTS).map(recall));
+        // Old disks may have taken one that the witnesses never heard of, and then lost it.
+        let unwitnessed = copy.retention.entries().filter(|entry| {
+            let is_new = copy.ledger.done.contains(&entry.id) && !seen.retention.has(entry.id);
+            self.has_seen_all && is_new && !matches!(entry.body, Body::Hold { .. })
+        });
+        let entries = seen.retention.batches_beyond(&copy.retention).into_iter().map(Command::Merge);
+        let entries = unwitnessed.map(|entry| Command::Withdraw(entry.id)).chain(entries);
+        let recalled = orders.chain(joined).chain((0..PARTS).map(recall)).chain(entries);
         let then = Vec::from_iter(recalled.chain(deposits.into_iter().map(Command::Deposit)).chain([former, last]));
         alibi_replica::restore(source, data, replicas, epoch, start, &then).await
     }

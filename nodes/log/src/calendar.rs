@@ -58,6 +58,13 @@ impl Calendar {
         }
     }
 
+    /// The same with the time in milliseconds since 1970: this replica's own, as far as that lies within the day.
+    pub async fn now(&self) -> Result<(Day, u64), Unavailable> {
+        let (today, day_ms) = (self.today().await?, Duration::from_hours(24).as_millis() as u64);
+        let midnight = u64::from(today.0) * day_ms;
+        Ok((today, (alibi_net::clock::wall().as_millis() as u64).clamp(midnight, midnight + day_ms - 1)))
+    }
+
     /// Keeps the others' word fresh, so that neither a write nor a new leader waits for it.
     pub async fn keep(self) {
         let mut last = None;

@@ -1,10 +1,10 @@
 //! The calls that a log replica serves.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use alibi_base::{Hash, PublicKey, Signature};
+use alibi_directory::retention::{Cut, Entry, Ledger};
 use alibi_records::credential::Credential;
 use alibi_records::receipts::{
     Body, Checkpoint, Context, Day, NotSaved, Permit, Record, Run, Saved, SessionId, Verdicts,
@@ -16,7 +16,8 @@ use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
 use crate::head::Bookmark;
-use crate::{Filter, Hold, Loss, Pruning, SignedPruned, Snapshots, Status};
+use crate::released::Legacy;
+use crate::{Filter, Loss, Pruned, SignedPruned, Snapshots, Status};
 
 const MIB: usize = 1 << 20;
 
@@ -97,9 +98,7 @@ pub enum Refusal {
     InTheFuture { today: Day },
     #[error("that part of the log was pruned")]
     Pruned(Box<SignedPruned>),
-    #[error("that segment, or a hold, has changed since it was found prunable")]
-    Changed,
-    #[error("log shard {0} is on disks that lack receipts or holds which it had saved: have the operator restore it")]
+    #[error("log shard {0} is on disks that lack receipts which it had saved: have the operator restore it")]
     Behind(u16),
 }
 
@@ -201,7 +200,7 @@ pub struct Page {
     pub snapshots: Snapshots,
     /// Proves all the records at once.
     pub proof: Vec<Hash>,
-    /// Set instead of the above if the segment is gone.
+    /// Set if a prune may have taken some of the segment that the filter would.
     pub pruned: Option<SignedPruned>,
     /// Some labels in use on the filter's days that it does not take, and that differ from one of its own only in case.
     pub namesakes: BTreeSet<String>,
@@ -245,73 +244,63 @@ impl Call for GetStranded {
     type Reply = Vec<String>;
 }
 
-/// From the operator to the leader: a change to what is kept. The reply is the state after it.
+/// From the operator to the leader. The reply is the state after it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Retain {
     Look,
-    /// Does nothing unless it is newer than the shard's hold of that name.
-    Hold {
-        name: String,
-        hold: Hold,
-    },
-    Prune(Doomed),
-    /// The segments of those days that the shard has lost leave its stores, unless they are held.
-    PruneStrays(FindPrunable),
+    /// Entries that the directory has.
+    Learn(Vec<Arc<Entry>>),
+    /// Delete the segments of which every receipt is pruned, for some seconds at most. The leader also does that unasked.
+    Delete,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Retained {
-    pub holds: BTreeMap<String, Hold>,
+    pub ledger: Ledger,
     /// Every segment that was ever deleted.
-    pub pruned: Vec<Pruning>,
+    pub deleted: Vec<Pruned>,
     pub oldest: Option<Day>,
     pub bytes: u64,
+    pub today: Result<Day, Unavailable>,
+    /// Whether the call did all that it was to.
+    pub is_done: bool,
 }
 
 impl Call for Retain {
     const NAME: &'static str = "log.keep";
-    const MAX_REPLY: usize = 64 * MIB;
+    const MAX_REQUEST: usize = 12 * MIB;
+    const MAX_REPLY: usize = 128 * MIB;
     type Reply = Reply<Retained>;
 }
 
-/// From the operator to the leader: which segments from before this day does no hold need, by what this shard has?
-///
-/// A held session may have begun in another shard: see [`Spare`].
+/// From the operator to the leader: what releases up to 0.8 have left of their holds and prunes.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct FindPrunable {
-    pub before: Day,
-    /// They must also be more than this many days old by the shard's own date.
-    pub keep_days: Option<u16>,
-}
+pub struct GetLegacy;
 
-/// From the operator to the leader, once she has pruned all that she can: what a restore must know of that.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct EndPrune(pub FindPrunable);
-
-impl Call for EndPrune {
-    const NAME: &'static str = "log.pruned";
+impl Call for GetLegacy {
+    const NAME: &'static str = "log.legacy";
     const MAX_REPLY: usize = Retain::MAX_REPLY;
-    type Reply = Reply<crate::Prune>;
+    type Reply = Reply<Legacy>;
 }
 
-/// A segment that may be deleted for as long as it and the holds are as they were.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Doomed {
-    pub leaves: Range<u64>,
-    pub day: Day,
-    pub holds: Hash,
+/// From the operator to the leader: a cut for a prune of that date. It deletes nothing by itself.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct GiveCut {
+    pub before: Day,
+    pub date: Day,
 }
 
-impl Call for FindPrunable {
-    const NAME: &'static str = "log.prunable";
-    const MAX_REPLY: usize = 16 * MIB;
-    type Reply = Reply<Vec<Doomed>>;
+impl Call for GiveCut {
+    const NAME: &'static str = "log.cut";
+    const MAX_REPLY: usize = 4 * MIB;
+    type Reply = Reply<Cut>;
 }
 
-/// From the operator to the leader: the next sessions, in order, that audits of these holds' dates would follow.
+/// From the operator to the leader: the next sessions, in order, that this hold takes on its days. The reply is `None`
+/// if the shard may have lost some, or cannot read them.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct HeldSessions {
-    pub holds: Vec<Filter>,
+    pub hold: Filter,
     pub after: Option<SessionId>,
 }
 
@@ -324,7 +313,21 @@ impl Call for HeldSessions {
     const NAME: &'static str = "log.held";
     const MAX_REQUEST: usize = 16 * MIB;
     const MAX_REPLY: usize = 16 * MIB;
-    type Reply = Reply<Vec<SessionId>>;
+    type Reply = Reply<Option<Vec<SessionId>>>;
+}
+
+/// From the operator to the leader: which of the hold's sessions may have a record outside its days, and before this one?
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Followed {
+    pub hold: Filter,
+    pub before: Day,
+}
+
+impl Call for Followed {
+    const NAME: &'static str = "log.followed";
+    const MAX_REQUEST: usize = HeldSessions::MAX_REQUEST;
+    const MAX_REPLY: usize = HeldSessions::MAX_REPLY;
+    type Reply = Reply<BTreeSet<SessionId>>;
 }
 
 /// From the operator to the leader: which of these holds would keep no receipt that the shard has?
@@ -336,18 +339,4 @@ impl Call for IdleHolds {
     const MAX_REQUEST: usize = HeldSessions::MAX_REQUEST;
     const MAX_REPLY: usize = Self::MAX_REQUEST;
     type Reply = Reply<Vec<Filter>>;
-}
-
-/// From the operator to the leader: which of these segments have no record of these sessions?
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Spare {
-    pub sessions: BTreeSet<SessionId>,
-    pub doomed: Vec<Doomed>,
-}
-
-impl Call for Spare {
-    const NAME: &'static str = "log.spare";
-    const MAX_REQUEST: usize = HeldSessions::MAX_REPLY + FindPrunable::MAX_REPLY;
-    const MAX_REPLY: usize = FindPrunable::MAX_REPLY;
-    type Reply = Reply<Vec<Doomed>>;
 }

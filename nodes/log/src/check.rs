@@ -52,7 +52,7 @@ pub enum Known {
 }
 
 pub struct Checker {
-    shard: u16,
+    pub shard: u16,
     pub directory: Follower,
     circuits: Circuits,
     shares: Shares,

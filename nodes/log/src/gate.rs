@@ -36,7 +36,7 @@ impl Gate {
 
     /// The reader's role, by a quorum-confirmed read that begins after this call does.
     pub async fn admit(&self, reader: &PublicKey) -> Result<Role, Error> {
-        match tokio::time::timeout(READ_PATIENCE, self.directory.role_now(reader)).await {
+        match tokio::time::timeout(READ_PATIENCE, self.role_and_ledger(reader)).await {
             // The last news that a removed replica gets has no people in it.
             Ok(Ok(role)) if self.directory.view().roster.is_node(&self.own) => {
                 role.filter(|role| self.lets_in(role)).ok_or(Error::Denied)
@@ -50,6 +50,12 @@ impl Gate {
 
     fn lets_in(&self, role: &Role) -> bool {
         matches!(role, Role::Editor { .. } | Role::Client) || self.admits_counters && is_counter(role)
+    }
+
+    /// No read then shows what a prune that was confirmed before it has taken, whatever the shard has heard.
+    async fn role_and_ledger(&self, reader: &PublicKey) -> Result<Option<Role>, alibi_directory::Error> {
+        let role = self.directory.role_now(reader).await?;
+        self.directory.ledger().await.map(|_| role)
     }
 }
 

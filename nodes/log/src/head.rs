@@ -18,7 +18,7 @@ pub struct Head {
     pub whole_tiles: TreeHead,
     /// By these a restore tells which days its copy lacks.
     pub(crate) spans: Vec<Span>,
-    /// And by this sum of the holds' versions, whether it lacks a change of one.
+    /// The sum of the versions that releases up to 0.8 gave the holds.
     pub(crate) hold_changes: u64,
 }
 

@@ -62,12 +62,14 @@ struct Worker {
     calendar: Calendar,
     cores: Semaphore,
     compared: OnceCell<()>,
+    sealed: OnceCell<()>,
 }
 
 impl Intake {
     pub fn start(checker: Checker, replica: Replica<Log>, calendar: Calendar) -> Self {
         let cores = Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get));
-        let worker = Arc::new(Worker { checker, replica, calendar, cores, compared: OnceCell::new() });
+        let (compared, sealed) = Default::default();
+        let worker = Arc::new(Worker { checker, replica, calendar, cores, compared, sealed });
         tokio::spawn(forget_idle_circuits(Arc::downgrade(&worker)));
         let it = worker.clone();
         let calls = Arc::new(Batcher::start(PACE, move |batch| it.clone().handle(batch)));
@@ -116,6 +118,9 @@ impl Intake {
             return Ok(Err(why));
         }
         self.worker.calendar.today().await?;
+        if self.worker.replica.local(|log| log.resuming().is_some())? {
+            return Err(Unavailable::CatchingUp);
+        }
         self.worker.replica.commit_nothing().await?;
         Ok(if opening { self.have_witnessed().await } else { Ok(()) })
     }
@@ -190,8 +195,11 @@ impl Worker {
     /// one memory of it which outlasts a power cut, beside its own disks and its witnesses'.
     async fn compare_snapshots(&self) -> anyhow::Result<()> {
         let compare = async || {
-            let latest =
-                |log: &Log| log.on_disk().rfind(|it| it.heads_bytes > 0 && it.naming != Naming::SavedAgain).cloned();
+            let latest = |log: &Log| {
+                log.on_disk()
+                    .rfind(|it| it.heads_bytes > 0 && it.naming != Naming::SavedAgain && it.origin.is_none())
+                    .cloned()
+            };
             if let (Some(segment), files) = self.replica.local(|log| (latest(log), log.files().clone()))?
                 && let Some(newest) = tokio::task::spawn_blocking(move || Rows::read(&files, &segment)).await??.newest()
             {
@@ -202,12 +210,23 @@ impl Worker {
         self.compared.get_or_try_init(compare).await.copied()
     }
 
+    /// Before this replica first saves. The shard's disks may have gone back behind a cut, and a segment that went on
+    /// under its old stamp would then bring new receipts under that prune.
+    async fn seal(&self) -> Result<(), Unavailable> {
+        let (shard, ledger) = (self.checker.shard, self.checker.directory.known_ledger());
+        for entries in ledger.batches_beyond(&self.replica.local(|log| log.ledger().clone())?) {
+            self.replica.propose(&Command::Learn { shard, entries }).await?;
+        }
+        self.replica.propose(&Command::Seal).await.map(drop)
+    }
+
     async fn save(self: Arc<Self>, call: Submit) -> Result<Answers, Unavailable> {
         let compared = timeout(WITNESS_TIME, self.compare_snapshots()).await;
         compared.ok().and_then(Result::ok).ok_or(Unavailable::CatchingUp)?;
-        let day = self.calendar.today().await?;
+        self.sealed.get_or_try_init(|| self.seal()).await?;
+        let (day, now) = self.calendar.now().await?;
         let (core, worker) = (self.cores.acquire().await, self.clone());
-        let prepare = move || worker.prepare(day, worker.checker.check(call, day));
+        let prepare = move || worker.prepare((day, now), worker.checker.check(call, day));
         let (checks, command) = tokio::task::spawn_blocking(prepare).await.map_err(|_| Unavailable::NoQuorum)??;
         drop(core);
         let mut committed = Vec::new().into_iter();
@@ -221,7 +240,11 @@ impl Worker {
     }
 
     /// Puts the runs that passed into a command, with the contexts and snapshots that the open segment lacks.
-    fn prepare(&self, day: Day, checked: Checked) -> Result<(Vec<Result<(), NotSaved>>, Command), Unavailable> {
+    fn prepare(
+        &self,
+        (day, now): (Day, u64),
+        checked: Checked,
+    ) -> Result<(Vec<Result<(), NotSaved>>, Command), Unavailable> {
         let Checked { runs: judged, snapshots: mut known } = checked;
         record_slack(judged.iter().flatten());
         let (mut attached, mut bytes) = (HashSet::default(), 0);
@@ -244,7 +267,7 @@ impl Worker {
         let mut append = Append { day, contexts, runs: Vec::with_capacity(judged.len()) };
         let mut push = |judged: Judged| append.runs.push((judged.run, judged.verdicts));
         let checks = judged.into_iter().map(|judged| judged.map(&mut push)).collect();
-        Ok((checks, Command::Append(append, snapshots)))
+        Ok((checks, Command::Append(append, snapshots, now)))
     }
 }
 

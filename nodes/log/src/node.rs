@@ -17,10 +17,7 @@ use tokio::time::timeout;
 use crate::archiving::{self, Configured};
 use crate::attempts::{Census, FindAttempts, Finder, Locate, Vouch};
 use crate::calendar::Calendar;
-use crate::calls::{
-    AskScope, Consistency, EndPrune, FindPrunable, GetStatus, GetWitnesses, HeldSessions, IdleHolds, Latest, Losses,
-    Open, Read, Retain, Spare, Submit, Trial,
-};
+use crate::calls::{AskScope, Consistency, GetStatus, GetWitnesses, Latest, Losses, Open, Read, Submit, Trial};
 use crate::check::{Checker, IN_TOUCH};
 use crate::cosigning::{Cosigner, Cosigning};
 use crate::gate::{Gate, is_counter};
@@ -28,7 +25,7 @@ use crate::intake::Intake;
 use crate::reading::Reading;
 use crate::seat::Seat;
 use crate::store::Limits;
-use crate::{Status, obeying, upkeep};
+use crate::{Status, keeping, obeying, upkeep};
 
 /// How long `--create` waits to find itself in the roster.
 const CREATE_TIME: Duration = Duration::from_secs(30);
@@ -131,6 +128,12 @@ impl Server {
         tasks.spawn(log.clone().answer_for_deposits());
         // It recovers with its shard meanwhile, and serves nobody. A closed directory gives it deposits, but no roster.
         Seat::in_roster(&directory, key).await;
+        // A later change of leader then needs no directory.
+        while directory.ledger().await.is_err() {
+            tokio::time::sleep(SILENT_FOR).await;
+        }
+        tasks.spawn(log.clone().follow_ledger());
+        tasks.spawn(keeping::keep_to_ledger(log.clone()));
         let Reading { replica, calendar, .. } = &*log;
         let intake = Intake::start(Checker::new(shard, directory.clone()), replica.clone(), calendar.clone());
         tasks.spawn(calendar.clone().keep());
@@ -208,18 +211,7 @@ fn serve(node: &Node, log: Arc<Reading>, cosigning: Arc<Cosigning>, intake: Inta
     serve_readers::<Read, _>(node, &log, Reading::read);
     serve_readers(node, &log, crate::deliveries::read);
     serve_readers(node, &log, crate::activity::read);
-    let it = log.clone();
-    node.serve(operator.clone(), move |caller, order: Retain| obeying::retain(it.clone(), caller, order));
-    let it = log.clone();
-    node.serve(operator.clone(), move |_, call: FindPrunable| obeying::find_prunable(it.clone(), call));
-    let it = log.clone();
-    node.serve(operator.clone(), move |_, call: HeldSessions| obeying::held_sessions(it.clone(), call));
-    let it = log.clone();
-    node.serve(operator.clone(), move |_, call: IdleHolds| obeying::idle_holds(it.clone(), call));
-    let it = log.clone();
-    node.serve(operator.clone(), move |caller, call: EndPrune| obeying::end_prune(it.clone(), caller, call));
-    let it = log.clone();
-    node.serve(operator.clone(), move |_, call: Spare| obeying::spare(it.clone(), call));
+    obeying::serve(node, &log, operator.clone());
     node.serve(operator, move |_, _: GetStatus| std::future::ready(status(&log, &intake)));
 }
 
@@ -261,6 +253,7 @@ fn status(log: &Reading, intake: &Intake) -> Result<Status, Unavailable> {
         stored_bytes: state.stored_bytes(),
         not_saved: intake.not_saved(),
         has_gone_back: state.has_gone_back(),
+        is_resuming: state.resuming().is_some(),
     })
 }
 

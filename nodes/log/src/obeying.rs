@@ -1,121 +1,115 @@
-//! The leader's side of the operator's orders about what is kept.
+//! The leader's side of the operator's commands about what is kept.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use alibi_base::PublicKey;
+use alibi_directory::retention::{Cut, Ledger};
 use alibi_records::receipts::{Day, SessionId};
 use alibi_replica::Unavailable;
+use alibi_rpc::Node;
 
-use crate::calls::{Doomed, EndPrune, FindPrunable, HeldSessions, IdleHolds, Refusal, Reply, Retain, Retained, Spare};
-use crate::keeping::{followed, idle, older, unheld, without};
-use crate::machine::{Archival, Command, Log, Outcome};
+use crate::calls::{Followed, GetLegacy, GiveCut, HeldSessions, IdleHolds, Refusal, Reply, Retain, Retained};
+use crate::keeping::holding::{idle, misdated, sessions};
+use crate::machine::{Command, Log, Outcome};
 use crate::reading::{Reading, unavailable};
 use crate::store::{Segment, Source};
-use crate::{Filter, Prune};
+use crate::{Filter, Loss, salvaging};
 
-pub async fn retain(log: Arc<Reading>, operator: PublicKey, order: Retain) -> Reply<Retained> {
-    let command = match order {
-        Retain::Look => None,
-        Retain::Hold { name, hold } => Some(Command::Hold { name, hold }),
-        Retain::PruneStrays(_) if !may_have_strays(&log).await? => None,
-        // It may have lost a hold.
-        Retain::Prune(_) | Retain::PruneStrays(_) if log.replica.read(Log::has_gone_back).await? => {
-            return Ok(Err(Refusal::Behind(log.shard)));
+pub fn serve(node: &Node, log: &Arc<Reading>, operator: impl Fn(&PublicKey) -> bool + Clone + Send + Sync + 'static) {
+    let it = log.clone();
+    node.serve(operator.clone(), move |_, call: Retain| retain(it.clone(), call));
+    let it = log.clone();
+    node.serve(operator.clone(), move |_, GetLegacy| {
+        let log = it.clone();
+        async move { log.replica.read_witnessed(|state| state.legacy(log.shard)).await.map(Ok) }
+    });
+    let it = log.clone();
+    node.serve(operator.clone(), move |_, call: GiveCut| give_cut(it.clone(), call));
+    let it = log.clone();
+    node.serve(operator.clone(), move |_, call: HeldSessions| held_sessions(it.clone(), call));
+    let it = log.clone();
+    node.serve(operator.clone(), move |_, call: Followed| followed(it.clone(), call));
+    let it = log.clone();
+    node.serve(operator.clone(), move |_, IdleHolds(holds)| {
+        search(it.clone(), move |files, segments, _| idle(files, segments, holds))
+    });
+    salvaging::serve(node, log, operator);
+}
+
+async fn retain(log: Arc<Reading>, order: Retain) -> Reply<Retained> {
+    log.in_service()?;
+    let mut is_done = true;
+    match order {
+        Retain::Look => {}
+        Retain::Learn(entries) => {
+            let mut ledger = Ledger::default();
+            ledger.add(entries.into_iter().filter(|entry| entry.is_signed(&log.network.operator_keys)));
+            log.learn(&ledger).await?
         }
-        Retain::Prune(doomed) => Some(Command::Prune { doomed, operator, today: log.calendar.today().await? }),
-        Retain::PruneStrays(age) => match first_kept(age, log.calendar.today().await?) {
-            Ok(before) => Some(Command::Archive(Archival::PruneStrays(before))),
-            Err(why) => return Ok(Err(why)),
-        },
-    };
-    if let Some(command) = command
-        && let Outcome::Refused(why) = log.replica.propose_to_free(&command).await?
-    {
-        return Ok(Err(why));
+        Retain::Delete => {
+            log.replica.read(|_| ()).await?;
+            is_done = log.clone().delete_pruned().await?
+        }
     }
+    let today = log.calendar.today().await;
     let retained = |state: &Log| Retained {
-        holds: state.holds(),
-        pruned: state.prunings(log.shard),
+        ledger: state.ledger().clone(),
+        deleted: state.segments().iter().filter_map(|segment| segment.pruning(log.shard)).collect(),
         oldest: state.oldest(),
         bytes: state.stored_bytes(),
+        today,
+        is_done,
     };
-    // A look is confirmed too, since a command that is run again takes it for word that its order stands.
     log.replica.read_witnessed(retained).await.map(Ok)
 }
 
-async fn may_have_strays(log: &Reading) -> Result<bool, Unavailable> {
-    let now = |state: &Log| (state.losses().next().is_some(), state.catalogue().is_some());
-    match log.replica.read(now).await? {
-        // It was restored from a copy that had no archive, and its leader is about to begin one.
-        (true, false) if log.archive.is_some() => Err(Unavailable::CatchingUp),
-        (has_lost, has_archive) => Ok(has_lost && has_archive),
+async fn give_cut(log: Arc<Reading>, GiveCut { before, date }: GiveCut) -> Reply<Cut> {
+    log.in_service()?;
+    let (today, now) = log.calendar.now().await?;
+    if before.0.saturating_sub(1) > today.0 {
+        return Ok(Err(Refusal::InTheFuture { today }));
     }
-}
-
-fn first_kept(FindPrunable { before, keep_days }: FindPrunable, today: Day) -> Result<Day, Refusal> {
-    let before = keep_days.map_or(before, |days| before.min(Day(today.0.saturating_sub(days))));
-    if before.0.saturating_sub(1) > today.0 { Err(Refusal::InTheFuture { today }) } else { Ok(before) }
-}
-
-/// This reads files, so it is no part of a command: a damaged one stops the pruning, and not the replica.
-pub async fn find_prunable(log: Arc<Reading>, age: FindPrunable) -> Reply<Vec<Doomed>> {
-    let today = log.calendar.today().await?;
-    let before = match first_kept(age, today) {
-        Ok(before) => before,
-        Err(why) => return Ok(Err(why)),
+    let Outcome::Cut(time) = log.replica.propose_to_free(&Command::Cut(now)).await? else {
+        return Err(Unavailable::CatchingUp);
     };
-    let holds = |state: &Log| (state.holds(), state.holds_mark());
-    search(&log, holds, move |files, segments, (holds, mark)| {
-        let holds = Vec::from_iter(holds.into_values().filter_map(|hold| hold.filter));
-        let doom = |segment: &Segment| Doomed { leaves: segment.leaves.clone(), day: segment.day, holds: mark };
-        let doomed = unheld(files, segments, &holds, older(segments, before, today))?;
-        Ok(doomed.into_iter().map(doom).collect())
+    let spared = log.replica.read_witnessed(|state| misdated(state.segments(), before, date)).await?;
+    Ok(Ok(Cut { time, spared }))
+}
+
+async fn held_sessions(log: Arc<Reading>, HeldSessions { hold, after }: HeldSessions) -> Reply<Option<Vec<SessionId>>> {
+    search(log, move |files, segments, losses| {
+        let is_whole = !losses.iter().any(|loss| loss.touches(&hold));
+        let held = is_whole.then(|| sessions(files, segments, &hold, |day| hold.takes_day(day)).ok()).flatten();
+        Ok(held.map(|held| held.into_iter().filter(|it| Some(*it) > after).take(HeldSessions::MOST).collect()))
     })
     .await
 }
 
-pub async fn end_prune(log: Arc<Reading>, ordered_by: PublicKey, EndPrune(age): EndPrune) -> Reply<Prune> {
-    let (ordered_on, epoch) = (log.calendar.today().await?, log.replica.epoch().ok_or(Unavailable::CatchingUp)?);
-    let before = match first_kept(age, ordered_on) {
-        Ok(before) => before,
-        Err(why) => return Ok(Err(why)),
-    };
-    let left = move |state: &Log| (state.standing_holds(), state.kept_before(before), state.last_day_before(before));
-    let (holds, kept, last_met) = log.replica.read(left).await?;
-    Ok(Ok(Prune { shard: log.shard, epoch, before, last_met, holds, kept, ordered_by, ordered_on }))
-}
-
-pub async fn held_sessions(log: Arc<Reading>, HeldSessions { holds, after }: HeldSessions) -> Reply<Vec<SessionId>> {
-    search(
-        &log,
-        |_| (),
-        move |files, segments, ()| {
-            let later = followed(files, segments, &holds)?.into_iter().filter(|session| Some(*session) > after);
-            Ok(later.take(HeldSessions::MOST).collect())
-        },
-    )
+async fn followed(log: Arc<Reading>, Followed { hold, before }: Followed) -> Reply<BTreeSet<SessionId>> {
+    search(log, move |files, segments, losses| {
+        let is_outside = |day: Day| day < before && !hold.takes_day(day);
+        let last = Day(before.0.saturating_sub(1));
+        let is_whole =
+            !losses.iter().any(|loss| (loss.from.unwrap_or_default().0..=loss.to.min(last).0).map(Day).any(is_outside));
+        let only = Filter { sessions: hold.sessions.clone(), ..Filter::default() };
+        let found = is_whole.then(|| sessions(files, segments, &only, is_outside).ok()).flatten();
+        Ok(found.or(only.sessions).unwrap_or_default())
+    })
     .await
 }
 
-pub async fn idle_holds(log: Arc<Reading>, IdleHolds(holds): IdleHolds) -> Reply<Vec<Filter>> {
-    search(&log, |_| (), move |files, segments, ()| idle(files, segments, holds)).await
-}
-
-pub async fn spare(log: Arc<Reading>, Spare { sessions, doomed }: Spare) -> Reply<Vec<Doomed>> {
-    search(&log, |_| (), move |files, segments, ()| without(files, segments, doomed, &sessions)).await
-}
-
-/// Reads the segments' files, with whatever `also` takes from the same state.
-async fn search<A: Send + 'static, T: Send + 'static>(
-    log: &Reading,
-    also: fn(&Log) -> A,
-    find: impl FnOnce(&Source, &[Segment], A) -> io::Result<T> + Send + 'static,
+/// Reads the segments' files.
+async fn search<T: Send + 'static>(
+    log: Arc<Reading>,
+    find: impl FnOnce(&Source, &[Segment], &[Loss]) -> io::Result<T> + Send + 'static,
 ) -> Reply<T> {
-    let now = move |state: &Log| (state.source(), state.segments().to_vec(), also(state));
-    let (files, segments, also) = log.replica.read(now).await?;
+    log.in_service()?;
+    let now = |state: &Log| (state.source(), state.segments().to_vec(), Vec::from_iter(state.losses()));
+    let (files, segments, losses) = log.replica.read(now).await?;
     let files = Source { archive: log.archive.clone(), ..files };
-    let found = tokio::task::spawn_blocking(move || find(&files, &segments, also));
+    let found = tokio::task::spawn_blocking(move || find(&files, &segments, &losses));
     match found.await.map_err(io::Error::other).flatten() {
         Ok(found) => Ok(Ok(found)),
         Err(why) => {

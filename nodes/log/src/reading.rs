@@ -16,13 +16,14 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::calendar::Calendar;
-use crate::calls::{AskScope, Consistency, Cursor, Losses, Page, Read, Refusal, Reply};
+use crate::calls::{AskScope, Consistency, Losses, Page, Read, Refusal, Reply};
 use crate::days::Span;
 use crate::head::Bookmark;
+use crate::keeping::Deleting;
 use crate::machine::Log;
 use crate::released_mark::ReleasedMark;
 use crate::store::{Ahead, Archive, Dictionaries, READS_AT_ONCE, ReadError, View};
-use crate::{Filter, Loss};
+use crate::{Filter, Loss, Pruned};
 
 /// An audit asks each shard for one page at a time. A reader's further reads wait behind her own, and not before others'.
 const READS_A_READER: usize = 2;
@@ -35,6 +36,7 @@ pub struct Reading {
     pub replica: Replica<Log>,
     pub calendar: Calendar,
     pub archive: Option<Arc<Archive>>,
+    pub deleting: Deleting,
     ahead: Arc<Ahead>,
     /// With the history that they were read from.
     dictionaries: Mutex<(u64, Arc<Dictionaries>)>,
@@ -61,11 +63,17 @@ impl Reading {
             replica,
             calendar,
             archive,
+            deleting: Deleting::default(),
             ahead: Arc::default(),
             dictionaries,
             turns,
             shares: Mutex::default(),
         }
+    }
+
+    /// A restored shard serves nobody until it has taken back what continues its copy.
+    pub fn in_service(&self) -> Result<(), Unavailable> {
+        self.replica.local(|log| log.resuming().is_none())?.then_some(()).ok_or(Unavailable::CatchingUp)
     }
 
     pub fn share_of(&self, reader: PublicKey) -> Arc<Semaphore> {
@@ -82,12 +90,14 @@ impl Reading {
         if matches!(self.replica.status().phase, Phase::Behind | Phase::Divided) {
             return Ok(Err(Refusal::Behind(self.shard)));
         }
+        self.in_service()?;
         let (epoch, tree) = (self.replica.epoch(), self.replica.read_witnessed(Log::tree).await?);
         let epoch = epoch.filter(|_| epoch == self.replica.epoch()).ok_or(Unavailable::CatchingUp)?;
         Ok(Ok(Checkpoint::sign_in(epoch, &self.network, self.shard, &tree, &self.signing_key)))
     }
 
     pub async fn losses(self: Arc<Self>, Losses { from, to }: Losses) -> Reply<(Vec<Loss>, BTreeSet<String>)> {
+        self.in_service()?;
         let days = Filter { from, to, ..Filter::default() };
         // Hosts that were replaced hear from no endpoint. While they wait for one, their witnesses are told so.
         let (answers, mut unheard) = self.directory.canvass(self.shard).await;
@@ -166,13 +176,11 @@ impl Reading {
             view.given = given_to(&role);
             (view.page(&filter, size, cursor), share).0
         };
-        Ok(match self.with_view(size, page).await? {
-            Err(Refusal::Pruned(record)) => {
-                let next = Cursor { leaf: record.pruned.leaves.end, contexts_from: 0 };
-                Ok(Page { pruned: Some(*record), next, ..Page::default() })
-            }
-            other => other,
-        })
+        let signed = |(page, pruned): (Page, Option<Pruned>)| Page {
+            pruned: pruned.map(|it| it.sign(&self.signing_key)),
+            ..page
+        };
+        Ok(self.with_view(size, page).await?.map(signed))
     }
 
     fn dictionaries(&self) -> Arc<Dictionaries> {
@@ -189,13 +197,15 @@ impl Reading {
         size: u64,
         work: impl FnOnce(&mut View) -> Result<T, ReadError> + Send + 'static,
     ) -> Reply<T> {
+        self.in_service()?;
         let turn = self.replica.unless_reads_hang(self.turns.clone().acquire_owned()).await?;
-        let view = |log: &Log| (log.tree().size >= size).then(|| log.view(self.dictionaries()));
+        let view = |log: &Log| (log.tree().size >= size).then(|| (log.view(self.dictionaries()), log.ledger().clone()));
         let view = match self.replica.local(view)? {
             Some(view) => Some(view),
             None => self.replica.read(view).await?,
         };
-        let Some(view) = view else { return Ok(Err(Refusal::OutOfRange)) };
+        let Some((view, ledger)) = view else { return Ok(Err(Refusal::OutOfRange)) };
+        let view = view.under(ledger.joined(&self.directory.known_ledger()), self.shard);
         let mut view = view.with_archive(self.archive.clone(), self.ahead.clone());
         let work = move || (work(&mut view), turn).0;
         match self

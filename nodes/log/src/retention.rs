@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 const PURPOSE: &str = "alibi pruning 1";
 
-/// A segment's records were deleted. Its hashes stay in the tree, so every proof that was given still holds.
+/// A segment's records were pruned. Its hashes stay in the tree, so every proof that was given still holds.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Pruned {
@@ -17,6 +17,7 @@ pub struct Pruned {
     pub leaves: Range<u64>,
     /// The day of its receipts.
     pub day: Day,
+    /// It is 0 while the segment is kept for some that are held.
     pub receipts: u64,
     pub ordered_by: PublicKey,
     pub ordered_on: Day,
@@ -45,9 +46,7 @@ impl SignedPruned {
 impl std::fmt::Display for Pruned {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Self { shard, day, receipts, ordered_by, ordered_on, .. } = self;
-        write!(
-            f,
-            "shard {shard}: {receipts} receipts of {day} were pruned on {ordered_on}, by operator {ordered_by:.12}"
-        )
+        let count = if *receipts > 0 { format!("{receipts} ") } else { String::new() };
+        write!(f, "shard {shard}: {count}receipts of {day} were pruned on {ordered_on}, by operator {ordered_by:.12}")
     }
 }

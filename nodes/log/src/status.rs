@@ -54,6 +54,8 @@ pub struct Status {
     pub not_saved: BTreeMap<NotSaved, u64>,
     /// Whether it has lost receipts since its last restore.
     pub has_gone_back: bool,
+    /// Whether it was restored, and has yet to take back what its archive has.
+    pub is_resuming: bool,
 }
 
 impl Status {

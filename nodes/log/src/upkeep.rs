@@ -27,7 +27,7 @@ const COMMAND_BYTES: usize = 256 << 10;
 pub async fn run(replica: Replica<Log>, directory: Follower) {
     loop {
         tokio::time::sleep(PAUSE).await;
-        if replica.leading().is_ok() {
+        if replica.leading().and_then(|_| replica.local(|log| log.resuming().is_none())) == Ok(true) {
             let (copied, indexed) = (copy_snapshots(&replica, &directory).await, add_indexes(&replica).await);
             if let Err(why) = copied.and(indexed) {
                 tracing::warn!(%why, "cannot bring every segment up to date yet");
@@ -59,13 +59,9 @@ pub async fn report_size(log: Arc<Reading>, own: PublicKey, full_bytes: u64) {
 }
 
 /// Notes each new day. That dates a restore, and shows through which day a copy of an idle shard is whole.
-/// It also names the log after a loss.
 pub async fn note_date(replica: Replica<Log>, calendar: Calendar) {
     loop {
         tokio::time::sleep(PAUSE).await;
-        if replica.leading().and_then(|_| replica.local(Log::name)) == Ok(None) {
-            drop(replica.propose(&Command::Name(rand::random())).await);
-        }
         if replica.leading().is_ok()
             && let Ok(today) = calendar.today().await
             && replica.local(|log| log.is_dated(today)) == Ok(false)

@@ -59,10 +59,14 @@ const WEIGHTS: [(Fault, u32); 12] = {
 pub struct Round<'a> {
     operator: &'a Operator,
     /// How many disks each group may lose. `None` is any number.
-    bearable: Option<[usize; 2]>,
+    bearable: Option<Vec<usize>>,
     /// Whether the operator is changing members. She could not replace a lost host at the same time.
     is_busy: bool,
     lost: BTreeSet<(Role, u8)>,
+}
+
+pub fn any(roles: &[Role]) -> Role {
+    roles[random_range(0..roles.len())]
 }
 
 /// Waits for anything from no time to several elections.
@@ -85,7 +89,7 @@ pub fn mend(hosts: &[Rc<Host>]) {
 }
 
 impl<'a> Round<'a> {
-    pub fn new(operator: &'a Operator, bearable: Option<[usize; 2]>, is_busy: bool) -> Self {
+    pub fn new(operator: &'a Operator, bearable: Option<Vec<usize>>, is_busy: bool) -> Self {
         Self { operator, bearable, is_busy, lost: BTreeSet::new() }
     }
 
@@ -96,7 +100,7 @@ impl<'a> Round<'a> {
             hosts.all().iter().for_each(|host| host.take_image());
             gap().await;
             let (fault, _) = *WEIGHTS.choose_weighted(&mut rng(), |(_, weight)| *weight).expect("there are faults");
-            let group = || hosts.members(Role::GROUPS[random_range(0..Role::GROUPS.len())]);
+            let group = || hosts.members(any(&Role::groups()));
             let mut victims = if fault == Fault::Rewind { group() } else { self.victims().await };
             victims.retain(|host| self.allows(fault, host));
             if !victims.is_empty() {
@@ -111,7 +115,7 @@ impl<'a> Round<'a> {
 
     /// One host, a leader, some or all of a group, or a group and the witness that may be old, or some or all of all.
     async fn victims(&self) -> Vec<Rc<Host>> {
-        let (hosts, role) = (&self.operator.hosts, Role::NODES[random_range(0..Role::NODES.len())]);
+        let (hosts, role) = (&self.operator.hosts, any(&Role::nodes()));
         let mut victims = match random_range(0..10) {
             0 | 1 => hosts.members(role).choose_multiple(&mut rng(), 1).cloned().collect(),
             2 | 3 if role != Role::Witness => {
@@ -136,11 +140,11 @@ impl<'a> Round<'a> {
         if ![Fault::OldDisk, Fault::Rewind, Fault::EmptyDisk, Fault::Destruction, Fault::Blackout].contains(&fault) {
             return true;
         }
-        let Some(group) = Role::GROUPS.iter().position(|role| *role == host.role) else {
+        let Some(group) = Role::groups().iter().position(|role| *role == host.role) else {
             return fault == Fault::OldDisk && is_old_witness(host);
         };
         let others = self.lost.iter().filter(|(role, number)| *role == host.role && *number != host.number).count();
-        let allows = match (fault, self.bearable) {
+        let allows = match (fault, &self.bearable) {
             (Fault::Destruction | Fault::Blackout, bearable) => bearable.is_some() && !self.is_busy && others == 0,
             (_, None) => true,
             (_, Some(bearable)) => others < bearable[group] || !host.is_member(),

@@ -11,6 +11,7 @@ use alibi_base::{Home, Peer};
 use rand::prelude::*;
 
 use crate::kernel::{self, Disk, Image, Pid};
+use crate::record::is_keeping;
 
 pub const OPERATOR_FOLDER: &str = "operator";
 const PORT: u16 = 7000;
@@ -22,11 +23,22 @@ pub enum Role {
     Witness,
     Endpoint,
     User,
+    /// A replica of the second shard.
+    SecondLog,
 }
 
 impl Role {
-    pub const GROUPS: [Self; 2] = [Self::Directory, Self::Log];
-    pub const NODES: [Self; 3] = [Self::Directory, Self::Log, Self::Witness];
+    pub fn groups() -> Vec<Self> {
+        [Self::Directory, Self::Log].into_iter().chain(is_keeping().then_some(Self::SecondLog)).collect()
+    }
+
+    pub fn nodes() -> Vec<Self> {
+        [Self::groups(), vec![Self::Witness]].concat()
+    }
+
+    pub fn is_log(self) -> bool {
+        matches!(self, Self::Log | Self::SecondLog)
+    }
 
     pub fn ip(self, number: u8) -> Ipv4Addr {
         Ipv4Addr::new(127, 0, self as u8, number)
@@ -38,7 +50,8 @@ impl Role {
 
     /// Where the operator's commands write a node's home.
     pub fn issued(self, number: u8) -> Home {
-        Home::new(format!("{OPERATOR_FOLDER}/hosts/{}/{self:?}-{PORT}", self.ip(number)).to_lowercase())
+        let program = if self.is_log() { Self::Log } else { self };
+        Home::new(format!("{OPERATOR_FOLDER}/hosts/{}/{program:?}-{PORT}", self.ip(number)).to_lowercase())
     }
 }
 
@@ -74,7 +87,7 @@ impl Hosts {
 
     /// Sets up a host for each new home in the operator's folder, and gives all hosts its `network.toml`.
     pub fn hand_out(&self) {
-        for role in Role::NODES {
+        for role in Role::nodes() {
             for number in (self.of(role).len() as u8 + 1..).take_while(|it| role.issued(*it).path().exists()) {
                 self.0.borrow_mut().push(Host::set_up(role, number).into());
             }
@@ -119,7 +132,7 @@ impl Host {
         let program = move || {
             let ended = match role {
                 Role::Directory => alibi_directory::run(&home),
-                Role::Log => alibi_log::run(&home),
+                Role::Log | Role::SecondLog => alibi_log::run(&home),
                 _ => alibi_witness::run(&home),
             };
             tracing::warn!(?ended, "the node has exited");

@@ -36,6 +36,9 @@ struct Arguments {
     /// How often each run has faults, and then mends them
     #[arg(long, default_value_t = 6)]
     rounds: u32,
+    /// Give the log a second shard and an archive, and hold, prune and salvage its receipts
+    #[arg(long)]
+    keeping: bool,
     /// Print each fault, and what the nodes log
     #[arg(long)]
     trace: bool,
@@ -45,7 +48,7 @@ struct Arguments {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Arguments { seed, runs, rounds, trace, within } = Arguments::parse();
+    let Arguments { seed, runs, rounds, keeping, trace, within } = Arguments::parse();
     if let Some(folder) = within {
         // Threads hand over fastest on one core, and the nodes then count the same cores on every machine.
         keep_to(sched_getcpu()?)?;
@@ -54,7 +57,7 @@ fn main() -> anyhow::Result<ExitCode> {
         setrlimit(Resource::RLIMIT_NOFILE, files, files)?;
         setrlimit(Resource::RLIMIT_CPU, seconds, seconds)?;
         std::env::set_current_dir(folder)?;
-        run::run(seed, rounds, trace);
+        run::run(seed, rounds, keeping, trace);
     }
     let (seeds, totals) = (Mutex::new(seed..seed + runs), Mutex::new(BTreeMap::<String, u64>::new()));
     let (program, allowed) = (std::env::current_exe()?, sched_getaffinity(Pid::from_raw(0))?);
@@ -65,6 +68,7 @@ fn main() -> anyhow::Result<ExitCode> {
         while let Some(seed) = { seeds.lock().next() } {
             let (folder, mut command) = (tempfile::tempdir()?, Command::new(&program));
             command.args([format!("--seed={seed}"), format!("--rounds={rounds}")]).args(trace.then_some("--trace"));
+            command.args(keeping.then_some("--keeping"));
             let output = command.arg("--within").arg(folder.path()).stderr(std::io::stderr()).output()?;
             let mut totals = totals.lock();
             for (count, what) in str::from_utf8(&output.stdout)?.lines().filter_map(|line| line.split_once(' ')) {

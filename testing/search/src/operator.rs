@@ -16,8 +16,9 @@ use futures_util::future::join_all;
 use rand::prelude::*;
 use rand::{random_range, rng};
 
+use crate::faults::any;
 use crate::hosts::{Host, Hosts, OPERATOR_FOLDER, Role};
-use crate::record::promise;
+use crate::record::{count, is_keeping, promise};
 
 pub const HOST: Ipv4Addr = Ipv4Addr::LOCALHOST;
 /// The auditor's name and home.
@@ -57,12 +58,13 @@ impl Operator {
             Vec::from_iter((1..=sizes[random_range(0..sizes.len())]).map(|number| role.address(number).to_string()))
         };
         let ([directory, log], witnesses) =
-            (Role::GROUPS.map(|role| list(role, &[3, 5])), list(Role::Witness, &[4, 5, 6]));
+            ([Role::Directory, Role::Log].map(|role| list(role, &[3, 5])), list(Role::Witness, &[4, 5, 6]));
+        let shards = Vec::from_iter([log].into_iter().chain(is_keeping().then(|| list(Role::SecondLog, &[3]))));
         let [endpoint, planner] = [1, 2].map(|number| Role::Endpoint.address(number));
         let layout = format!(
             "name = 'search'
             directory = {directory:?}
-            log_shards = [{log:?}]
+            log_shards = {shards:?}
             witnesses = {witnesses:?}
             planners = ['{planner}']
             [[endpoint]]
@@ -73,6 +75,12 @@ impl Operator {
         );
         std::fs::write("layout.toml", layout)?;
         alibi_operator::init(&Layout::read(Path::new("layout.toml"))?, Path::new(OPERATOR_FOLDER))?;
+        if is_keeping() {
+            // The replicas keep a few sessions' records.
+            let stores = ["store-a", "store-b"].map(std::path::absolute).into_iter().collect::<Result<Vec<_>, _>>()?;
+            std::fs::write("stores.toml", format!("folders = {stores:?}\ndisk_gb = 2e-5"))?;
+            Folder::open(Path::new(OPERATOR_FOLDER))?.set_archive(Path::new("stores.toml"))?;
+        }
         let (hosts, node) = (Hosts::default(), Node::caller(&Home::new(OPERATOR_FOLDER).identity()?, endpoint)?);
         hosts.hand_out();
         Ok(Self { hosts, node, must_reopen: false.into(), told_to_restore: None.into() })
@@ -90,7 +98,7 @@ impl Operator {
 
     /// One that leaves a group with three to five members.
     pub fn draw_change(&self) -> Change {
-        let role = Role::NODES[random_range(0..Role::NODES.len())];
+        let role = any(&Role::nodes());
         let members = self.hosts.members(role);
         let (old, new) = (members[random_range(0..members.len())].number, self.next_number(role));
         match (role, members.len(), random_range(0..3)) {
@@ -134,9 +142,19 @@ impl Operator {
         tracing::info!(?role, %ip, age, "the operator restores");
         let unread = alibi_replica::examine(&Home::new(COPY).data()).err();
         promise!(unread.is_none(), "the disk of {ip}, {age} images ago, cannot be restored from: {unread:?}");
-        let asked = Restore { source: COPY.into(), groups: Vec::new(), replace: Vec::new(), give_up_orders: true };
+        let without_archive = is_keeping() && rand::random_bool(0.3);
+        let asked = Restore { source: COPY.into(), give_up_orders: true, without_archive, ..Restore::default() };
         self.must_reopen.update(|must| must || role == Role::Directory);
         session().restore(&asked, |told| tracing::info!(told)).await.map(drop)
+    }
+
+    /// Gives a shard what it lacks of some image of one member's disk. That may be torn, and the shard may be down.
+    pub async fn salvage(&self, role: Role) -> anyhow::Result<()> {
+        let (ip, age) = (0..MOST_DRAWS).find_map(|_| self.draw_copy(role)).context("every disk is empty")?;
+        tracing::info!(?role, %ip, age, "the operator salvages");
+        let tell =
+            |told: String| count(if told.contains(" 0 ") { "salvages of nothing" } else { "salvages of receipts" });
+        session().retention().await?.salvage(Path::new(COPY), tell).await
     }
 
     /// Writes an image to [`COPY`], and returns its host and age. `None` if that disk has no save.

@@ -3,21 +3,27 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use alibi_records::receipts::tree::TreeHead;
-use alibi_records::receipts::{RunId, SessionId};
+use alibi_records::receipts::{Day, RunId, SessionId};
 use alibi_records::snapshot::SnapshotId;
 use parking_lot::Mutex;
 
 use crate::kernel;
+use crate::users::Prune;
 
 /// Every process of a run shares it.
 pub static RECORD: LazyLock<Mutex<Record>> = LazyLock::new(Mutex::default);
 
+/// Whether the log has a second shard and an archive, and is pruned.
+pub static IS_KEEPING: AtomicBool = AtomicBool::new(false);
+
 #[derive(Default)]
 pub struct Record {
     pub seed: u64,
+    pub prunes: Vec<Prune>,
     /// In the order in which a bureau heard "saved".
     pub saved: Vec<Saved>,
     /// How many of those a restore may have lost, and of how many the loss of too many disks may have lost the claims.
@@ -40,7 +46,16 @@ pub struct Saved {
     pub run: RunId,
     pub session: SessionId,
     pub is_opening: bool,
+    pub story: usize,
+    pub sent: Duration,
+    pub was_sent_once: bool,
     pub at: Duration,
+    /// Those on which it was first sent, and was called saved.
+    pub days: (Day, Day),
+}
+
+pub fn is_keeping() -> bool {
+    IS_KEEPING.load(Relaxed)
 }
 
 pub fn count(what: impl Display) {

@@ -14,7 +14,7 @@ use tracing_subscriber::prelude::*;
 use crate::faults::{self, Round};
 use crate::hosts::Role;
 use crate::operator::{self, Change, EDITOR, Operator, session};
-use crate::record::{self, RECORD, count, promise};
+use crate::record::{self, RECORD, count, is_keeping, promise};
 use crate::{kernel, users};
 
 /// The start of the year 2100, so that no file seems to come from the future. A run begins some minutes before it.
@@ -26,8 +26,9 @@ const RESTORE_AFTER: Duration = Duration::from_secs(8);
 const FORCE_AFTER: Duration = Duration::from_secs(150);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
-pub fn run(seed: u64, rounds: u32, trace: bool) -> ! {
+pub fn run(seed: u64, rounds: u32, keeping: bool, trace: bool) -> ! {
     RECORD.lock().seed = seed;
+    record::IS_KEEPING.store(keeping, std::sync::atomic::Ordering::Relaxed);
     kernel::boot(seed, operator::HOST, MIDNIGHT - Duration::from_secs(seed % 10 * 60));
     std::panic::set_hook(Box::new(|panic| record::end(Some(panic))));
     if trace {
@@ -58,7 +59,7 @@ async fn play(rounds: u32) -> anyhow::Result<()> {
 /// Half of the rounds lose at most a minority of each group's disks, and so may lose nothing at all.
 async fn round(operator: &Operator, users: &[Ipv4Addr]) {
     let (loses_any, change) = (random_bool(0.5), random_bool(0.4).then(|| operator.draw_change()));
-    let restored = (loses_any && change.is_none() && random_bool(0.3)).then(|| Role::GROUPS[random_range(0..2)]);
+    let restored = (loses_any && change.is_none() && random_bool(0.3)).then(|| faults::any(&Role::groups()));
     tracing::info!(loses_any, ?change, ?restored, "a round begins");
     count(if loses_any { "rounds with any number of lost disks" } else { "rounds with a minority of lost disks" });
     if loses_any {
@@ -76,10 +77,19 @@ async fn round(operator: &Operator, users: &[Ipv4Addr]) {
         }
         attempt(operator, change).await
     };
-    let faults = Round::new(operator, (!loses_any).then(|| Role::GROUPS.map(minority)), change.is_some());
+    let faults = Round::new(
+        operator,
+        (!loses_any).then(|| Role::groups().into_iter().map(minority).collect()),
+        change.is_some(),
+    );
     let bearable = minority(Role::Directory);
     let (lost, unfinished) = tokio::join!(faults.strike(users), command);
     recover(operator, unfinished, loses_any, lost > bearable).await;
+    if is_keeping()
+        && let Err(why) = operator.salvage(faults::any(&[Role::Log, Role::SecondLog])).await
+    {
+        tracing::info!("the salvage failed: {why:#}");
+    }
     let record = &mut *RECORD.lock();
     for excused in [&mut record.before_loss, &mut record.before_restore] {
         *excused = record.saved.len().min(*excused);
@@ -103,7 +113,7 @@ async fn restore(operator: &Operator, role: Role) {
     } else {
         faults::cut(&[operator::HOST], &Vec::from_iter(members.iter().map(|host| host.ip)));
     }
-    if role == Role::Log {
+    if role.is_log() {
         RECORD.lock().before_restore = usize::MAX;
     }
     match operator.restore(role).await {
@@ -126,13 +136,13 @@ async fn restore(operator: &Operator, role: Role) {
 /// Does what the manual asks of the operator, until every replica has caught up and every user has been served since.
 async fn recover(operator: &Operator, mut change: Option<Change>, may_restore: bool, may_be_closed: bool) {
     let began = kernel::now();
-    let (mut whole_since, mut hoped_at) = (began, [began; 2]);
+    let (mut whole_since, mut hoped_at) = (began, [began; 3]);
     loop {
         operator.hosts.hand_out();
         faults::mend(&operator.hosts.all());
         sleep(LOOK_EVERY).await;
         let mut ailing = Vec::new();
-        for (role, hoped_at) in Role::GROUPS.into_iter().zip(&mut hoped_at) {
+        for (role, hoped_at) in Role::groups().into_iter().zip(&mut hoped_at) {
             let phases = operator.phases(role).await;
             let any_is = |wanted: Phase| phases.iter().any(|(_, phase)| phase.as_ref() == Some(&wanted));
             let is_led = any_is(Phase::Leading);

@@ -10,8 +10,8 @@ use super::released;
 use crate::Folder;
 
 const FILE: &str = "orders";
-/// Those before it are [`released`].
-const FORMAT: u32 = 4;
+/// Format 4 has no ledger, and those before it are [`released`].
+const FORMAT: u32 = 5;
 
 impl Folder {
     pub(crate) fn orders(&self) -> anyhow::Result<Orders> {
@@ -44,12 +44,13 @@ impl Folder {
 }
 
 fn encode(orders: &Orders) -> Vec<u8> {
-    checksummed::encode(FORMAT, orders)
+    checksummed::encode(FORMAT, &(orders, &orders.ledger))
 }
 
 fn decode(bytes: &[u8]) -> Option<Orders> {
     match checksummed::take_version(&mut &*bytes) {
-        Some(_) => checksummed::decode(FORMAT, bytes).ok(),
+        Some(4) => checksummed::decode(4, bytes).ok(),
+        Some(_) => checksummed::decode(FORMAT, bytes).ok().map(|(orders, ledger)| Orders { ledger, ..orders }),
         None => released::decode(bytes),
     }
 }
@@ -83,8 +84,8 @@ mod tests {
     #[test]
     fn a_record_with_any_bit_changed_or_cut_short_is_refused() {
         let mut orders = Orders { leapt_to: 7, ..Orders::default() };
-        orders.log.holds.insert("case-17".into(), alibi_log::Hold { version: 1, filter: None });
-        assert_eq!(decode(&encode(&orders)).unwrap().log.holds, orders.log.holds);
+        orders.released.holds.insert("case-17".into(), alibi_log::released::Hold { version: 1, filter: None });
+        assert_eq!(decode(&encode(&orders)).unwrap().released.holds, orders.released.holds);
         assert_damage_is_refused(&encode(&orders));
     }
 
@@ -94,7 +95,7 @@ mod tests {
             let stored = stored_by(release);
             let written = encode(&decode(&stored).unwrap());
             let orders = decode(&written).unwrap();
-            assert!(orders.log.holds["case-17"].filter.is_some(), "{release}");
+            assert!(orders.released.holds["case-17"].filter.is_some(), "{release}");
             assert!(orders.directory.members.iter().any(|member| member.name == "edna"), "{release}");
             assert!((0..stored.len()).all(|cut| decode(&stored[..cut]).is_none()), "{release}");
             assert_damage_is_refused(&written);

@@ -6,6 +6,7 @@ use std::time::SystemTime;
 
 use alibi_base::PublicKey;
 use alibi_directory::calls::Extract;
+use alibi_directory::retention::Ledger;
 use alibi_directory::{Book, Seen};
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +19,8 @@ pub(crate) struct Orders {
     pub directory: Seen,
     /// Where the last restore had its groups count on from.
     pub leapt_to: u64,
-    pub log: alibi_log::Orders,
+    /// The holds and prunings of releases up to 0.8. They count until the ledger has converted them.
+    pub released: alibi_log::released::Orders,
     /// Nodes whose homes are to be retired unless they are enrolled.
     pub gone: BTreeSet<PublicKey>,
     /// The shard and key of each replica whose removal was begun, by which that can be run again.
@@ -29,12 +31,16 @@ pub(crate) struct Orders {
     pub moving: BTreeMap<PublicKey, SocketAddr>,
     /// The reporters, as of `directory`.
     pub book: Book,
+    /// Her copy. It is saved after the rest.
+    #[serde(skip)]
+    pub ledger: Ledger,
 }
 
 impl Orders {
     /// Another command may have seen something newer meanwhile.
-    pub fn see(&mut self, Extract { view, ledger, book, revoked_nodes, .. }: &Extract) {
+    pub fn see(&mut self, Extract { view, ledger, retention, book, revoked_nodes, .. }: &Extract) {
         self.directory.orders.extend(&ledger.done);
+        self.ledger.add(retention.entries().cloned());
         if view.position > self.directory.position {
             let nodes = self.directory.members.iter().filter(|member| member.role.is_node());
             self.gone.extend(nodes.map(|node| node.key).filter(|key| !view.roster.is_node(key)));

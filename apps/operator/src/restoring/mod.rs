@@ -5,6 +5,7 @@
 
 mod directory;
 mod heard;
+mod salvaging;
 mod shard;
 mod spent;
 
@@ -15,7 +16,6 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use alibi_base::{BadInput, Home, Peer, checksummed, files};
-use alibi_log::Restoring;
 use alibi_records::receipts::Day;
 use alibi_records::witness::{Epoch, GroupName, Held};
 use alibi_replica::{Examined, Source, TENURE};
@@ -23,7 +23,7 @@ use anyhow::{Context, ensure};
 
 use self::directory::legacy_in;
 use self::heard::Heard;
-use crate::backups::{ARCHIVE, Contents, contents_of, hold_still};
+use crate::backups::{Contents, contents_of, hold_still};
 use crate::replicas::Group;
 use crate::{Folder, Session};
 
@@ -42,6 +42,7 @@ const LAST_EPOCH: &str = "last-epoch";
 const LAST_EPOCH_FORMAT: u32 = 1;
 
 /// What to restore.
+#[derive(Default)]
 pub struct Restore {
     /// A backup, or the home or `data` folder of a stopped replica.
     pub source: PathBuf,
@@ -51,6 +52,8 @@ pub struct Restore {
     pub replace: Vec<(SocketAddr, SocketAddr)>,
     /// Go on although neither the source nor the folder has the directory's last orders.
     pub give_up_orders: bool,
+    /// Have a shard serve at once, without waiting to take back what its archive has.
+    pub without_archive: bool,
 }
 
 /// A group, and the folder that has its copy. A shard that is newer than the backup has none.
@@ -68,8 +71,8 @@ impl Copy {
 }
 
 impl Session {
-    /// Fills the homes of groups' present replicas, and returns those homes. Each group will carry out the operator's
-    /// later orders again before it answers anyone.
+    /// Fills the homes of groups' present replicas, and returns those homes. Each group has the operator's later
+    /// orders before it answers anyone.
     pub async fn restore(&self, asked: &Restore, tell: impl Fn(String)) -> anyhow::Result<Vec<Home>> {
         let _still = hold_still(&asked.source)?;
         let registers = self.registers().await?.groups();
@@ -113,7 +116,7 @@ impl Session {
         for Copy { group, held, .. } in &copies {
             folder.homes_of(&folder.group(group.shard)?)?;
             held.iter().try_for_each(|(copy, _)| Source::open(copy, &keys)?.verify())?;
-            group.shard.map(|_| folder.prunes()).transpose()?;
+            group.shard.map(|shard| folder.unconverted_prunes(shard)).transpose()?;
         }
         if folder.orders()?.directory.members.is_empty() {
             tell("Only a release before 0.4 has used this folder: repeat any order given since the copy.".into());
@@ -122,10 +125,10 @@ impl Session {
             match (group.shard, held) {
                 (None, _) => {}
                 (_, None) => tell(format!(
-                    "{group} is newer than the backup, so it starts empty: all that it had saved is lost."
+                    "{group} is newer than the backup, so it starts empty: all that it had saved is lost, unless it was archived."
                 )),
                 (_, Some(_)) => tell(format!(
-                    "{group} loses what it saved after the copy. Keep any old data folder that turns up: it may have more."
+                    "{group} loses what it saved after the copy. If a newer disk turns up, give it to `alibi admin salvage`."
                 )),
             }
         }
@@ -161,8 +164,7 @@ impl Session {
             copies.iter().flat_map(|it| &it.group.members).for_each(|it| _ = orders.rebuilding.remove(&it.address));
             orders.leap(SystemTime::UNIX_EPOCH + now.max(floor))
         })?;
-        let archive = asked.source.join(ARCHIVE).canonicalize().ok();
-        folder.fill_homes(&copies, &moves, archive.as_deref(), start + rand::random_range(0..SPREAD), tell).await
+        folder.fill_homes(&copies, &moves, asked.without_archive, start + rand::random_range(0..SPREAD), tell).await
     }
 
     /// A folder that differs from a shard's voters may be old, and must not move the shard to replicas that were removed.
@@ -317,11 +319,11 @@ impl Folder {
         &self,
         copies: &[Copy],
         moves: &[Held],
-        archive: Option<&Path>,
+        without_archive: bool,
         start: u64,
         tell: impl Fn(String),
     ) -> anyhow::Result<Vec<Home>> {
-        let (orders, nothing) = (self.orders()?, self.home().path().join("empty-copy"));
+        let nothing = self.home().path().join("empty-copy");
         let (mut homes, fresh) = (Vec::new(), |home: &Home| home.path().join("data.restoring"));
         for (Copy { group, held, absent_on }, moved) in copies.iter().zip(moves) {
             let group = self.group(group.shard)?;
@@ -340,21 +342,7 @@ impl Folder {
                 clear(&fresh(home))?;
             }
             if let Some(shard) = group.shard {
-                let restoring = Restoring {
-                    source: copy,
-                    archive,
-                    home: &own[0],
-                    secret_keys: &self.backup_keys()?,
-                    shard,
-                    absent_on: *absent_on,
-                    has_lost_holds: self.has_lost_holds()?,
-                    orders: &orders.log,
-                    prunes: &self.prunes()?,
-                    moved,
-                };
-                let plan = restoring.plan().await?;
-                self.note_lost_holds(&plan)?;
-                shard::notes(&plan).for_each(|note| tell(format!("{group} {note}")));
+                let plan = self.plan_shard(shard, (copy, *absent_on), moved, without_archive, &tell)?;
                 for home in &own {
                     plan.fill(&fresh(home), &group.members, start).await?;
                 }

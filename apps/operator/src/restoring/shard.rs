@@ -1,70 +1,60 @@
-//! What the operator is told of a shard's restore, and what her folder keeps of it.
+//! Filling a shard's homes.
 
-use alibi_base::plural::counted;
-use alibi_log::Plan;
+use std::path::Path;
+
+use alibi_base::Identity;
+use alibi_log::released::Hold;
+use alibi_log::{Plan, Restoring};
+use alibi_records::receipts::Day;
+use alibi_records::witness::Held;
+use alibi_replica::Source;
 
 use crate::Folder;
-use crate::retention::ADVICE_ON_LOST_HOLDS;
-
-/// An empty file. It says that some copy of a shard may have a hold which this folder never knew.
-const LOST_HOLDS: &str = "lost-holds";
 
 impl Folder {
-    pub(super) fn has_lost_holds(&self) -> std::io::Result<bool> {
-        self.home().path().join(LOST_HOLDS).try_exists()
-    }
-
-    pub(super) fn note_lost_holds(&self, plan: &Plan) -> std::io::Result<()> {
-        if plan.lacks_a_hold {
-            alibi_base::files::write_durably(&self.home().path().join(LOST_HOLDS), &[])
-        } else {
-            Ok(())
-        }
-    }
-}
-
-/// Each follows the shard's name.
-pub(super) fn notes(plan: &Plan) -> impl Iterator<Item = String> {
-    let lacking =
-        format!("had a hold placed or released that the copy and this folder may both lack. {ADVICE_ON_LOST_HOLDS}.");
-    let kept = plan.kept_holds.iter().map(|name| {
-        format!("keeps the hold {name:?}, on which the copy and this folder differ: release it if it has ended.")
-    });
-    let doubtful = plan.doubtful_days.iter().map(|day| {
-        format!("leaves out a pruning of {day} that the copy has, and that may never have taken effect: prune again.")
-    });
-    let unpruned = plan.unpruned_days.iter().map(|day| {
-        format!(
-            "keeps a whole segment of {day}, which was pruned, for a held receipt that may have been lost before that. \
-             Pruned receipts may be back with it: prune again once the hold is released."
-        )
-    });
-    let elsewhere = plan.pruned_elsewhere.map(|day| {
-        format!("keeps receipts of {day} or earlier, which may have been pruned after another restore: prune again.")
-    });
-    let archived = plan.taken_back.iter().flat_map(|taken| {
-        let unseen = "has an archive, in which this machine sees nothing. If a store has what came after the copy, put its files \
-                      into the folder `archive` within the copy, and restore again before you start the replicas.";
-        let left = |(first, last)| {
-            format!(
-                "cannot take back {} that the archive has, of {first} to {last}. Unless those days were pruned, or an \
-                 earlier restore left more than this one can save again, mend the stores, and restore again before you \
-                 start the replicas.",
-                counted(taken.left.len() as u64, "segment")
-            )
+    /// Her copy of the ledger then has all that the restored shard will.
+    pub(super) fn plan_shard(
+        &self,
+        shard: u16,
+        (copy, absent_on): (&Path, Option<Day>),
+        moved: &Held,
+        without_archive: bool,
+        tell: impl Fn(String),
+    ) -> anyhow::Result<Plan> {
+        let (orders, awaits_archive) = (self.orders()?, self.has_archive() && !without_archive);
+        // The last is the spare.
+        let used = self.network.log_keys.iter().rev().skip(1);
+        let log_keys = Vec::from_iter(used.flat_map(|key| Identity::read(&self.key_path(key))));
+        let restoring = Restoring {
+            source: Source::open(copy, &self.backup_keys()?)?,
+            shard,
+            absent_on,
+            moved,
+            awaits_archive,
+            network: &self.network,
+            log_keys: &log_keys,
+            operator: &self.home().identity()?,
+            ledger: &orders.ledger,
+            released: (&orders.released, &self.unconverted_prunes(shard)?),
         };
-        [
-            (taken.receipts > 0).then(|| format!("takes back {} from the archive.", counted(taken.receipts, "receipt"))),
-            taken.left.iter().min().zip(taken.left.iter().max()).map(left),
-            (!taken.unlisted.is_empty()).then(|| format!("may have more in {}, which cannot be listed.", taken.unlisted.join(" or "))),
-            (taken.receipts == 0 && !taken.saw_a_store).then(|| unseen.to_owned()),
-        ]
-    });
-    archived
-        .flatten()
-        .chain(plan.lacks_a_hold.then_some(lacking))
-        .chain(kept)
-        .chain(doubtful)
-        .chain(unpruned)
-        .chain(elsewhere)
+        let plan = restoring.plan()?;
+        let signed =
+            plan.ledger.entries().filter(|it| !orders.ledger.has(it.id) && it.is_signed(&self.network.operator_keys));
+        self.record(|orders| orders.ledger.add(signed.cloned()))?;
+        if plan.ledger.holds().any(|(id, name, _)| name == Hold::STAND_IN && !orders.ledger.has(id)) {
+            tell(format!(
+                "log-{shard} had a hold placed or released that the copy and this folder may both lack. Every receipt is \
+                 held until you have repeated any hold that `alibi retention show` lacks, and run `alibi retention release \
+                 lost-holds`."
+            ));
+        }
+        if awaits_archive {
+            tell(format!("log-{shard} takes back what its archive has once it runs, and serves nobody until then."));
+        }
+        Ok(plan)
+    }
+
+    pub(super) fn unconverted_prunes(&self, shard: u16) -> anyhow::Result<Vec<alibi_log::released::Finished>> {
+        if self.orders()?.ledger.has_converted(shard) { Ok(Vec::new()) } else { self.finished_prunes() }
+    }
 }

@@ -1,11 +1,10 @@
-//! Deleting the receipts that a restore has left in the operator's folder, once their shard runs on its hosts or they
-//! are pruned.
+//! Deleting the receipts that a restore has left in the operator's folder, once their shard runs on its hosts.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use alibi_base::Home;
-use alibi_replica::{Admin, Examined, Phase, Status, as_restored, examine};
+use alibi_replica::{Admin, Examined, Phase, Status, as_restored};
 use anyhow::Context;
 
 use super::clear;
@@ -47,36 +46,7 @@ impl Session {
     }
 }
 
-impl Folder {
-    /// Deletes each `data.old-N` of a shard that has only pruned receipts. One that cannot be read to its end stays.
-    pub(crate) fn delete_pruned_copies(&self) -> anyhow::Result<()> {
-        let groups = self.groups()?;
-        let is_pruned = |data: &Path| {
-            // A replica may have set older disks aside in it.
-            let is_whole = entries(data, "aside").next().is_none();
-            let copy = examine(data).ok().filter(|copy| is_whole && !copy.is_damaged)?;
-            let shard = groups.iter().find(|it| it.members.iter().any(|peer| copy.members.contains(peer)))?.shard?;
-            self.prunes().ok()?.leave_nothing_of(data, shard, self.orders().ok()?.log).ok()
-        };
-        for home in [self.hosts().all()?, self.retired()?].concat() {
-            for data in entries(home.path(), "data.old-").filter(|data| is_pruned(data) == Some(true)) {
-                let _folder = self.lock()?;
-                // Another prune may have had the lock, and then a restore.
-                if is_pruned(&data) == Some(true) {
-                    delete_whole(&home, &data).with_context(|| format!("cannot delete {}", data.display()))?;
-                }
-            }
-        }
-        Ok(())
-    }
-}
-
-fn entries(folder: &Path, prefix: &str) -> impl Iterator<Item = PathBuf> {
-    let all = fs::read_dir(folder).into_iter().flatten().flatten();
-    all.filter(move |it| it.file_name().to_string_lossy().starts_with(prefix)).map(|it| it.path())
-}
-
-fn delete_whole(home: &Home, data: &Path) -> anyhow::Result<()> {
+pub(super) fn delete_whole(home: &Home, data: &Path) -> anyhow::Result<()> {
     let spent = home.path().join(SPENT);
     clear(&spent)?;
     fs::rename(data, &spent)?;

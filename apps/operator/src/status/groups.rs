@@ -65,6 +65,8 @@ struct Receipts {
     #[serde(skip)]
     has_gone_back: bool,
     #[serde(skip)]
+    is_resuming: bool,
+    #[serde(skip)]
     stranded: Vec<String>,
 }
 
@@ -159,11 +161,11 @@ impl Session {
     }
 
     async fn receipts(&self, leader: Peer) -> Option<Receipts> {
-        let alibi_log::Status { totals, has_gone_back, .. } =
+        let alibi_log::Status { totals, has_gone_back, is_resuming, .. } =
             self.node.call(leader, &GetStatus, TIMEOUT).await.ok()?.ok()?;
         let unproved = totals.unproved.iter().map(|(reason, count)| (reason.name(), *count)).collect();
         let stranded = self.node.call(leader, &GetStranded, TIMEOUT).await.unwrap_or_default();
-        Some(Receipts { proved: totals.proved, unproved, has_gone_back, stranded })
+        Some(Receipts { proved: totals.proved, unproved, is_resuming, has_gone_back, stranded })
     }
 }
 
@@ -250,9 +252,14 @@ impl GroupState {
         let each = self.replicas.iter().flat_map(|replica| {
             replica.faults.iter().map(|(cause, message)| cause.of(self.name_of(replica.address), message))
         });
-        let archive = self.archive.iter().flat_map(|archive| archive.problems(&self.name));
-        let advice = "it has gone back together with its witnesses, and lacks receipts or holds that it had saved: stop its \
-                      replicas, and restore it from the newest disk or backup. Then check `alibi retention show`";
+        let awaits = "it was restored, and serves nobody until it has taken back what its archive has. If that lasts, mend \
+                      the stores, or restore it again with --without-archive";
+        let archive = match self.receipts.as_ref().is_some_and(|it| it.is_resuming) {
+            true => vec![Cause::ArchiveDown.of(&self.name, awaits)],
+            false => self.archive.iter().flat_map(|archive| archive.problems(&self.name)).collect(),
+        };
+        let advice = "it has gone back together with its witnesses, and lacks receipts that it had saved: stop its \
+                      replicas, and restore it from the newest disk or backup";
         let lost =
             self.receipts.iter().filter(|it| it.has_gone_back).map(|_| Cause::GroupGoneBack.of(&self.name, advice));
         let stranded = self.receipts.iter().flat_map(|it| &it.stranded).map(|cosigner| {

@@ -78,6 +78,8 @@ impl Session {
         if status.groups.iter().any(|shard| shard.leader.is_some()) && folder_fault.is_none() {
             status.notes.extend(self.delete_spent_copies(Folder::try_lock).await.err().map(|why| format!("{why:#}")));
         }
+        let unreadable = self.folder.unreadable_old_data().unwrap_or_default();
+        status.notes.extend(unreadable.iter().map(|data| format!("{} {}", data.display(), Folder::ADVICE_ON_OLD_DATA)));
         status.groups.insert(0, directory);
         status.notes.extend(status.groups.iter().filter_map(GroupState::warning));
         status.notes.extend(witnesses.notes(status.groups.iter().flat_map(GroupState::addresses)));

@@ -91,7 +91,8 @@ impl Command {
                     return Err(BadInput(format!("--before {before} is in the future; today is {today}")).into());
                 }
                 let log = session.retention().await?;
-                log.prune(before, keep_days, |pruned| drop(writeln!(io::stdout(), "{pruned}"))).await?;
+                let notes = log.prune(before, keep_days, |pruned| drop(writeln!(io::stdout(), "{pruned}"))).await?;
+                notes.iter().try_for_each(|note| writeln!(io::stdout(), "{note}"))?;
                 log
             }
         };
@@ -100,12 +101,13 @@ impl Command {
 }
 
 async fn show(log: &Retention<'_>) -> anyhow::Result<()> {
-    let (states, holds) = log.look().await?;
-    let mut holds = holds.iter().filter_map(|(name, hold)| Some((name, hold.filter.as_ref()?)));
+    let (states, ledger) = log.look().await?;
+    let mut holds = Vec::from_iter(ledger.holds().map(|(_, name, filter)| (name, filter)));
+    holds.sort_by_key(|(name, _)| *name);
     let out = &mut io::stdout().lock();
     for (shard, state) in states.iter().enumerate() {
         let oldest = state.oldest.map_or("no receipts".into(), |day| format!("receipts since {day}"));
         writeln!(out, "shard {shard}: {:.1} MB, {oldest}", state.bytes as f64 / 1e6)?;
     }
-    Ok(holds.try_for_each(|(name, filter)| writeln!(out, "hold {name:?}: {filter}"))?)
+    Ok(holds.into_iter().try_for_each(|(name, filter)| writeln!(out, "hold {name:?}: {filter}"))?)
 }

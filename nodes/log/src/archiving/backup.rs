@@ -3,7 +3,7 @@
 //! A backup keeps those objects in a folder that is laid out as a store is, so that it can refill one. They come through
 //! the replicas, so the operator's machine needs no way to the stores.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -20,9 +20,8 @@ use serde_bytes::ByteBuf;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
-use super::sweeping::sweep;
-use crate::Hold;
-use crate::machine::{Inventory, Log};
+use crate::keeping::sweeping::sweep_backup;
+use crate::machine::Log;
 use crate::reading::{Reading, unavailable};
 use crate::store::{Archive, Catalogue, Custody, Limits, Object, Packer, Source, unreadable};
 
@@ -69,7 +68,7 @@ struct Copier {
     /// The objects that this run has found whole there, and those that it could not get.
     whole: BTreeSet<Hash>,
     missed: BTreeSet<Hash>,
-    last: Option<(Inventory, Files)>,
+    last: Option<Arc<Catalogue>>,
 }
 
 /// Brings the copy of a shard in `folder` up to date, and puts all that the shard has sealed into the store in `archive`.
@@ -77,7 +76,7 @@ struct Copier {
 /// Any one of the current `holders` opens it.
 pub async fn back_up(
     node: &Node,
-    replicas: &[Peer],
+    (number, replicas): (u16, &[Peer]),
     folder: &Path,
     archive: &Path,
     holders: &Holders,
@@ -85,26 +84,10 @@ pub async fn back_up(
     let (shard, runtime, (whole, missed)) = (Group::new(node, replicas), Handle::current(), Default::default());
     let copier = Arc::new(Mutex::new(Copier { shard, runtime, folder: archive.into(), whole, missed, last: None }));
     let it = copier.clone();
-    // The copying itself refuses a manifest that cannot be read.
-    let earlier = alibi_replica::Source::open(folder, &holders.all).ok();
-    let holds = earlier.as_ref().and_then(|it| it.saved()).map(Log::holds_in).transpose()?.unwrap_or_default();
-    let take_over =
-        move |saved: &[u8], held: &Files| check_holds(&holds, saved).and_then(|()| it.lock().take_over(saved, held));
+    let take_over = move |saved: &[u8], held: &Files| it.lock().take_over(saved, held);
     Admin::new(node, replicas).backup_with(folder, holders, take_over).await?;
     let (folder, holders) = (folder.to_owned(), holders.all.clone());
-    spawn_blocking(move || copier.lock().finish(&alibi_replica::Source::open(&folder, &holders)?)).await?
-}
-
-/// Refuses to replace a backup's holds by a saved state that has lost one.
-fn check_holds(backed_up: &BTreeMap<String, Hold>, saved: &[u8]) -> io::Result<()> {
-    let now = Log::holds_in(saved)?;
-    let has_passed = |name, old: &Hold| now.get(name).is_some_and(|new| new.version > old.version || new == old);
-    match backed_up.iter().find(|(name, old)| old.filter.is_some() && old.version > 0 && !has_passed(*name, old)) {
-        Some((name, _)) => Err(io::Error::other(format!(
-            "this backup has the hold {name:?}, which the shard has lost: place it again, and back up into a new folder"
-        ))),
-        None => Ok(()),
-    }
+    spawn_blocking(move || copier.lock().finish(&alibi_replica::Source::open(&folder, &holders)?, number)).await?
 }
 
 impl Copier {
@@ -115,8 +98,8 @@ impl Copier {
 
     /// Fetches all that a saved state has dropped. Returns those of the backup's `held` files whose bytes that includes.
     fn take_over(&mut self, saved: &[u8], held: &Files) -> io::Result<Vec<String>> {
-        let Some(inventory) = Inventory::in_saved(saved)? else { return Ok(Vec::new()) };
-        let (archive, catalogue, mut covered) = (self.open()?, &inventory.catalogue, Vec::new());
+        let Some(catalogue) = Log::catalogue_in(saved)? else { return Ok(Vec::new()) };
+        let (archive, mut covered) = (self.open()?, Vec::new());
         let source = Source { disk: held.clone(), catalogue: Some(catalogue.clone()), archive: Some(archive.clone()) };
         for object in catalogue.dropped() {
             if !self.whole.contains(&object.hash) && !self.missed.contains(&object.hash) {
@@ -146,23 +129,23 @@ impl Copier {
                 }
             }
         }
-        self.last = Some((inventory, held.clone()));
+        self.last = Some(catalogue);
         Ok(covered)
     }
 
     /// Adds what the replicas will drop next, from the copy of the shard, and takes out what was pruned.
-    fn finish(&self, copy: &alibi_replica::Source) -> anyhow::Result<()> {
-        let Some((inventory, files)) = &self.last else { return Ok(()) };
+    fn finish(&self, copy: &alibi_replica::Source, shard: u16) -> anyhow::Result<()> {
+        let Some(catalogue) = &self.last else { return Ok(()) };
         let archive = self.open()?;
-        let (log, key) = (copy.replay::<Log>(&Limits::FORMAT_1)?, &inventory.catalogue.key);
-        let copied = inventory.catalogue.in_custody(Custody::Copied).map(|object| object.contents.clone());
+        let (log, key) = (copy.replay::<Log>(&Limits::FORMAT_1)?, &catalogue.key);
+        let copied = catalogue.in_custody(Custody::Copied).map(|object| object.contents.clone());
         for contents in copied.chain(log.uncopied()) {
             let packer = Packer::new(log.files(), contents, key)?;
             let failed = archive.mend(&packer.keyed, &[0], |chunk| packer.chunk(chunk)).failed;
             failed.into_values().try_for_each(|why| Err(io::Error::other(why)))?;
         }
-        sweep(&archive, 0, archive.stock(0, inventory.catalogue.key.folder)?.keys(), inventory, files)?;
-        let missed = inventory.catalogue.dropped().filter(|object| !self.whole.contains(&object.hash)).count();
+        sweep_backup(&archive, &log, shard)?;
+        let missed = catalogue.dropped().filter(|object| !self.whole.contains(&object.hash)).count();
         ensure!(missed == 0, Incomplete(missed));
         Ok(())
     }

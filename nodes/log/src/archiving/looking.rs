@@ -19,9 +19,8 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::{Condition, Found, Keeper};
-use crate::store::{Archive, Folder, ObjectId};
+use crate::store::{Archive, Folder, MARK, ObjectId};
 
-const MARK: &str = "mark";
 const ECHO: &str = "echo";
 const LOOK_EVERY: Duration = Duration::from_secs(3);
 const READ_TIME: Duration = Duration::from_secs(3);

@@ -15,7 +15,6 @@ mod looking;
 mod moving;
 mod settings;
 pub(crate) mod settling;
-pub(crate) mod sweeping;
 mod tending;
 
 use std::os::unix::fs::MetadataExt;
@@ -24,22 +23,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Home, PublicKey};
-use alibi_replica::{Phase, Unavailable};
+use alibi_replica::Unavailable;
 use alibi_rpc::Node;
 use alibi_stores::Ground;
 pub use backup::{Incomplete, back_up};
 use condition::Found;
 pub use condition::{Condition, GetCondition, StoreCondition};
 use parking_lot::Mutex;
-pub(crate) use settings::COPIES;
 pub use settings::Settings;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use self::settling::Settling;
+use crate::keeping::{Lead, Strays};
 use crate::machine::{Archival, Command, Log};
 use crate::reading::Reading;
-use crate::store::{Archive, Catalogue, Key};
+use crate::store::{Archive, Catalogue};
 
 const PAUSE: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
@@ -78,6 +77,7 @@ pub(crate) struct Keeper {
     settling: Arc<Settling>,
     /// The file in which `settling` is kept.
     ages: PathBuf,
+    strays: Arc<Strays>,
     /// Held while marks are written and read.
     looking: tokio::sync::Mutex<()>,
 }
@@ -102,6 +102,7 @@ pub(crate) fn serve(
             own_ground,
             settling,
             ages,
+            strays: Arc::default(),
             looking: ().into(),
         })
     });
@@ -136,7 +137,8 @@ impl Keeper {
     async fn work_as_leader(&self) {
         loop {
             sleep(PAUSE).await;
-            let Some(lead) = self.lead() else { continue };
+            // A restored shard first looks in the stores, and a mark would make an empty one pass for its own.
+            let Some(lead) = self.log.lead().filter(|_| self.log.in_service().is_ok()) else { continue };
             let work = async {
                 tokio::join!(
                     repeat(|| self.watch_stores()),
@@ -148,7 +150,7 @@ impl Keeper {
                 )
             };
             let deposed = async {
-                while self.lead() == Some(lead) {
+                while self.log.lead() == Some(lead) {
                     sleep(PAUSE).await;
                 }
             };
@@ -157,12 +159,9 @@ impl Keeper {
                 () = deposed => {}
             }
             self.found.lock().fill_with(Found::default);
+            self.strays.forget();
             Condition::default().publish();
         }
-    }
-
-    fn lead(&self) -> Option<u64> {
-        Some(self.log.replica.status()).filter(|status| status.phase == Phase::Leading).map(|status| status.term)
     }
 
     async fn catalogue(&self) -> Result<Arc<Catalogue>, Unavailable> {
@@ -170,8 +169,7 @@ impl Keeper {
             if let Some(catalogue) = self.log.replica.local(|log| log.catalogue().cloned())? {
                 return Ok(catalogue);
             }
-            let key = Key::new(self.log.network.log_keys.first(), &self.log.signing_key, self.log.shard);
-            self.order(Archival::begin(key)).await?;
+            self.order(Archival::begin(self.log.key())).await?;
         }
     }
 

@@ -11,8 +11,8 @@ use alibi_net::clock::wall;
 use anyhow::ensure;
 use tokio::time::{Instant, sleep};
 
-use super::sweeping::sweep;
 use super::{Keeper, PAUSE};
+use crate::keeping::sweeping::{read_tombstones, sweep};
 use crate::machine::{Archival, Log};
 use crate::store::{Archive, Custody, Mended, Object, ObjectId, Packer, SEALED_BYTES};
 
@@ -95,14 +95,11 @@ impl Keeper {
         Ok(())
     }
 
-    /// Lists each store, notes what it lacks, and deletes what was pruned. It then rests until there is news.
+    /// Lists each store, notes what it lacks, adopts what the shard lacks, and deletes what was pruned. It then rests until there is news.
     ///
     /// A store that is too full to take a mark is not left out, since pruning is how it gets room.
     pub(super) async fn take_stock(&self) -> anyhow::Result<()> {
-        let pruned = |log: &Log| {
-            let own = log.segments().iter().filter(|segment| segment.pruned.is_some()).count();
-            (own, log.catalogue().and_then(|catalogue| catalogue.strays_pruned_before))
-        };
+        let pruned = |log: &Log| (log.ledger().mark(), log.catalogue().map(|catalogue| catalogue.tombstones.len()));
         let (known, mut calls) = (self.local(pruned), 0);
         for store in self.stores_that(|found| found.answers) {
             calls = self.take_stock_of(store).await?.max(calls);
@@ -141,13 +138,25 @@ impl Keeper {
             let found = &mut self.found.lock()[store];
             short.into_iter().for_each(|(id, _)| _ = found.lacking.entry(*id).or_default());
             found.lacking.retain(|id, _| !pruned.contains(id));
-            found.is_listed = found.breaks == breaks;
         }
-        // This state has every segment of this epoch that the listing shows, and no old disks can take back its prunings.
-        let (inventory, files) = self.log.replica.read_witnessed(|log| (log.inventory(), log.files().clone())).await?;
-        let Some(inventory) = inventory else { return Ok(calls) };
-        let swept = self.with_archive(move |archive| sweep(archive, store, stock.keys(), &inventory, &files)).await?;
-        self.found.lock()[store].unswept = swept.err().map(|why| format!("still has receipts that were pruned: {why}"));
+        let (log, stock, strays) = (self.log.clone(), Arc::new(stock), self.strays.clone());
+        let listed = stock.clone();
+        let gather = move |archive: &Arc<Archive>| {
+            read_tombstones(&*log, &archive.stores[store], &listed)?;
+            strays.gather(&*log, &listed)
+        };
+        let gathered = self.with_archive(gather).await?;
+        let catalogue = self.catalogue().await?;
+        let swept = self.with_archive(move |archive| sweep(&archive.stores[store], &stock, &catalogue)).await?;
+        let mut found = self.found.lock();
+        found[store].unswept = swept.err().map(|why| format!("may still have receipts that were pruned: {why}"));
+        found[store].is_listed = found[store].breaks == breaks;
+        match gathered {
+            // The other stores may lack what was adopted.
+            Ok(true) => found.iter_mut().for_each(|found| found.is_listed = false),
+            Ok(false) => {}
+            Err(why) => found[store].unswept = Some(format!("may have receipts that the shard lacks: {why}")),
+        }
         Ok(calls)
     }
 

@@ -31,22 +31,25 @@ enum Place {
 
 impl Log {
     /// `snapshots` are those that the open segment lacked when the leader looked. Releases before 0.4 kept none.
+    /// Those up to 0.8 gave no time, and so no stamp.
     pub(super) fn append(
         &mut self,
         Append { day, contexts, runs }: Append,
         snapshots: Option<Snapshots>,
         anchors_in_whole: bool,
+        now: Option<u64>,
     ) -> io::Result<Vec<Result<Saved, NotSaved>>> {
         let naming = if snapshots.is_some() { Naming::ByRow } else { Naming::Lacking };
-        if !self.takes(day, naming) {
+        if !self.takes(day, naming, now.is_some()) {
             self.seal();
         }
         let ids: Vec<RunId> = runs.iter().map(|(run, _)| run.id()).collect();
         let places = self.place(&runs, &ids, contexts, snapshots.as_ref());
         if places.iter().any(|place| matches!(place, Ok(Place::New { .. }))) {
+            let stamp = now.filter(|_| !self.state.open).map(|now| self.stamp(now)).unwrap_or_default();
             let State { tree, segments, open, .. } = &mut self.state;
             if !std::mem::replace(open, true) {
-                segments.push(Segment { naming, ..Segment::new(tree.size(), day) });
+                segments.push(Segment { naming, stamp, ..Segment::new(tree.size(), day) });
             }
             let segment = segments.last_mut().expect("a segment is open");
             self.writer.rows.add(&self.files, segment, &snapshots.unwrap_or_default(), anchors_in_whole);
@@ -114,11 +117,15 @@ impl Log {
         runs.iter().zip(numbers).zip(ids).map(place).collect()
     }
 
-    fn store(&mut self, record: Record, context: u32) -> Verdicts {
+    pub(super) fn push_leaf(&mut self, leaf: Hash) {
         let cut = self.state.cut();
-        let (State { tree, segments, totals, offers, .. }, leaf) = (&mut self.state, record.leaf());
-        offers.note_leaf(tree.size(), leaf);
-        tree.push(&self.files, cut, leaf);
+        self.state.later.offers.note_leaf(self.state.tree.size(), leaf);
+        self.state.tree.push(&self.files, cut, leaf);
+    }
+
+    fn store(&mut self, record: Record, context: u32) -> Verdicts {
+        self.push_leaf(record.leaf());
+        let State { segments, totals, .. } = &mut self.state;
         totals.count(&record);
         let mut stored = Stored::new(record, context);
         self.writer.push(segments.last_mut().expect("a segment is open"), &mut stored);
@@ -126,9 +133,9 @@ impl Log {
     }
 
     /// Whether there is an open segment with room for records of this day and kind.
-    fn takes(&self, day: Day, naming: Naming) -> bool {
+    fn takes(&self, day: Day, naming: Naming, is_stamped: bool) -> bool {
         self.state.segments.last().filter(|_| self.state.open).is_some_and(|open| {
-            (open.day, open.naming) == (day, naming)
+            (open.day, open.naming, open.stamp.time > 0) == (day, naming, is_stamped)
                 && open.runs_bytes < self.limits.runs_bytes
                 && open.parts_bytes.max(open.heads_bytes) < self.limits.parts_bytes
         })
@@ -144,11 +151,11 @@ impl Log {
 
     /// Whether a record of this day could refer to this context without bringing it.
     pub fn has_context(&self, day: Day, context: &Hash) -> bool {
-        self.takes(day, Naming::ByRow) && self.writer.number(context).is_some()
+        self.takes(day, Naming::ByRow, true) && self.writer.number(context).is_some()
     }
 
     /// The same for a snapshot.
     pub fn has_snapshot(&self, day: Day, id: &SnapshotId) -> bool {
-        self.takes(day, Naming::ByRow) && self.writer.rows.get(id).is_some()
+        self.takes(day, Naming::ByRow, true) && self.writer.rows.get(id).is_some()
     }
 }

@@ -5,16 +5,15 @@ use std::io;
 use std::sync::Arc;
 
 use alibi_base::Hash;
-use alibi_records::receipts::{Attempt, Day};
+use alibi_records::receipts::Day;
 use alibi_replica::Files;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use super::released_orders::TakenBack;
 use super::{Log, State};
-use crate::store::{
-    Catalogue, Contents, Custody, Cut, Entry, Key, Naming, Object, ObjectId, Recent, Segment, Source, items,
-};
-use crate::{Filter, TILE_LEAVES, Totals};
+use crate::Filter;
+use crate::store::{Catalogue, Contents, Custody, Cut, Entry, Key, Naming, Object, ObjectId, Recent, Segment, Source};
 
 /// Each that a leader gives may come twice, or late.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -31,17 +30,12 @@ pub enum Archival {
     Drop(Object),
     /// Whether some store has a sound copy of an object that was dropped.
     Checked(ObjectId, bool),
-    /// Written by a restore, which is about to prune the dropped segment at this leaf again: it has nothing of these holds.
+    /// This and those that follow are only in what release 0.8 has logged.
     Spare(u64, Vec<Filter>),
-    /// Written by a restore.
-    Adopt(Box<Adoption>),
-    /// The next bytes of a file of the segment that is about to be adopted.
+    TakeBack(Box<TakenBack>),
     Bring(String, ByteBuf),
-    /// The operator has pruned the days before this, so their [strays](crate::archiving::sweeping) may go.
     PruneStrays(Day),
-    /// Written by a restore, which has the sealed segments from this leaf on from another history.
     SavedAgain(u64),
-    /// Written by a restore. The pruned object has held receipts, which another restore from that copy would need.
     LetStray(Hash),
 }
 
@@ -52,40 +46,7 @@ impl Archival {
     }
 }
 
-/// A later segment that the archive has, with all that replicas keep of one which they have dropped.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Adoption {
-    pub object: Object,
-    /// The root of each.
-    pub tiles: Vec<Hash>,
-    pub totals: Totals,
-    pub attempts: Vec<Attempt>,
-}
-
-/// What a shard keeps and has pruned, at one moment.
-pub struct Inventory {
-    pub catalogue: Arc<Catalogue>,
-    pub segments: Vec<Segment>,
-    pub holds: Vec<Filter>,
-}
-
-impl Inventory {
-    /// That of a saved state, if it has an archive.
-    pub fn in_saved(saved: &[u8]) -> io::Result<Option<Self>> {
-        Ok(State::decode(saved)?.inventory())
-    }
-
-    pub fn segment(&self, start: u64) -> Option<&Segment> {
-        Some(&self.segments[self.segments.binary_search_by_key(&start, |segment| segment.leaves.start).ok()?])
-    }
-}
-
 impl State {
-    fn inventory(&self) -> Option<Inventory> {
-        let holds = self.holds.values().cloned().collect();
-        Some(Inventory { catalogue: self.catalogue.clone()?, segments: self.segments.clone(), holds })
-    }
-
     pub(super) fn cut(&self) -> Cut {
         self.catalogue.as_ref().map_or(Cut::NEVER, |catalogue| catalogue.cut)
     }
@@ -104,7 +65,9 @@ impl Log {
                 let cut = Cut::after(self.state.tree.size(), level);
                 self.state.catalogue.get_or_insert(Catalogue::new(key, cut).into());
             }
-            Archival::Seal(start) if self.open_segment().is_some_and(|open| open.leaves.start == start) => self.seal(),
+            Archival::Seal(start) if self.open_segment().is_some_and(|open| open.leaves.start == start) => {
+                self.seal_unless_resuming()
+            }
             Archival::Seal(_) => {}
             Archival::Copied(object) => {
                 if self.uncopied().any(|contents| contents == object.contents)
@@ -125,7 +88,7 @@ impl Log {
                     Arc::make_mut(&mut self.state.spared).note(&self.state.segments[number], holds);
                 }
             }
-            Archival::Adopt(adoption) => self.adopt(*adoption)?,
+            Archival::TakeBack(taken) => self.take_back(*taken)?,
             Archival::Bring(name, bytes) => _ = self.files.append(&name, &bytes),
             Archival::PruneStrays(before) => {
                 if let Some(catalogue) = self.state.catalogue.as_mut().map(Arc::make_mut) {
@@ -149,36 +112,7 @@ impl Log {
         Ok(())
     }
 
-    /// For a loss, which can make a stray of a segment that the earlier prunes had kept.
-    pub(super) fn spare_strays(&mut self) {
-        self.state.catalogue.iter_mut().for_each(|catalogue| Arc::make_mut(catalogue).strays_pruned_before = None);
-    }
-
-    /// One whose files were brought is archived and dropped as any other is.
-    fn adopt(&mut self, Adoption { object, tiles, totals, attempts }: Adoption) -> io::Result<()> {
-        let Contents::Segment(segment) = object.contents.clone() else { return Ok(()) };
-        let (start, size, is_brought) =
-            (segment.leaves.start, self.state.tree.size(), self.files.len(&segment.runs_file()) > 0);
-        let Some(entries) = self.entries().filter(|_| start >= size) else { return Ok(()) };
-        entries.extend((!is_brought).then(|| (object.contents.id(), Entry { object, custody: Custody::Dropped })));
-        self.state.totals.add(totals);
-        attempts.into_iter().for_each(|attempt| items::note(&self.files, attempt, start));
-        self.push_sealed(segment.clone(), &tiles);
-        if is_brought { self.recent.add(&self.files, &segment) } else { Ok(()) }
-    }
-
-    /// Goes on to the end of a segment of which it gets no file. Before its last `tiles`, all new leaves are padding.
-    pub(super) fn push_sealed(&mut self, segment: Segment, tiles: &[Hash]) {
-        self.seal();
-        let (cut, start) = (self.state.cut(), segment.end() - tiles.len() as u64 * TILE_LEAVES);
-        self.state.tree.push_tiles(&self.files, cut, start, tiles);
-        self.recent.advance(segment.leaves.end - 1);
-        self.state.segments.push(segment);
-        self.state.open = true;
-        self.seal();
-    }
-
-    fn entries(&mut self) -> Option<&mut BTreeMap<ObjectId, Entry>> {
+    pub(super) fn entries(&mut self) -> Option<&mut BTreeMap<ObjectId, Entry>> {
         self.state.catalogue.as_mut().map(|catalogue| &mut Arc::make_mut(catalogue).entries)
     }
 
@@ -235,12 +169,13 @@ impl Log {
         surplus
     }
 
-    pub fn catalogue(&self) -> Option<&Arc<Catalogue>> {
-        self.state.catalogue.as_ref()
+    /// That of a saved state, if it has an archive.
+    pub fn catalogue_in(saved: &[u8]) -> io::Result<Option<Arc<Catalogue>>> {
+        Ok(State::decode(saved)?.catalogue)
     }
 
-    pub fn inventory(&self) -> Option<Inventory> {
-        self.state.inventory()
+    pub fn catalogue(&self) -> Option<&Arc<Catalogue>> {
+        self.state.catalogue.as_ref()
     }
 
     /// It reads nothing that was dropped until it is given an archive.

@@ -8,8 +8,8 @@ use alibi_records::receipts::tree::{Nodes, TreeHead};
 use alibi_replica::Unavailable;
 
 use super::Log;
+use crate::Head;
 use crate::store::{ReadError, View};
-use crate::{Head, Hold};
 
 /// Some seconds of commands at full speed, which is more than the witnesses lag.
 const REMEMBERED: usize = 4096;
@@ -52,12 +52,9 @@ impl Log {
         true
     }
 
+    /// Only those of a release up to 0.8 count, and only until they are in the ledger.
     pub(super) fn has_holds_of(&self, head: &Head) -> bool {
-        head.hold_changes <= self.hold_changes()
-    }
-
-    pub(super) fn hold_changes(&self) -> u64 {
-        Hold::changes(self.state.hold_versions.values())
+        self.state.later.is_converted || head.hold_changes <= self.hold_changes()
     }
 
     /// `None` if that takes what was dropped.

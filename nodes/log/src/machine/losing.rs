@@ -8,9 +8,9 @@ use alibi_records::receipts::tree::Frontier;
 use alibi_records::witness::Epoch;
 
 use super::{Command, Log, State};
+use crate::Loss;
 use crate::days::{Filed, Print, Span};
 use crate::head::{Bookmark, Head};
-use crate::{Hold, Loss};
 
 impl State {
     /// Its spans if the open segment were sealed, which adds no record.
@@ -27,7 +27,8 @@ impl State {
 impl Log {
     /// Those of its tree, and those that it lacks.
     pub fn spans(&self) -> Vec<Span> {
-        [&self.state.filed_so_far().0[..], &self.state.missing.0].concat()
+        let awaited = self.resuming().map_or(&[][..], |resuming| &resuming.lacking);
+        [&self.state.filed_so_far().0[..], &self.state.missing.0, awaited].concat()
     }
 
     /// Its tree, if its last segment ended with these leaves.
@@ -41,8 +42,7 @@ impl Log {
     }
 
     pub(super) fn note_loss(&mut self, spans: Vec<Span>, hold_changes: u64, is_of_this_epoch: bool) {
-        if let Some((name, hold)) = Hold::stand_in(&self.holds(), hold_changes.saturating_sub(self.hold_changes())) {
-            self.hold(name, hold);
+        if !self.state.later.is_converted && self.stand_in_for(hold_changes) {
             self.state.has_gone_back |= is_of_this_epoch;
         }
         if is_of_this_epoch && !self.unrecorded(spans.clone()).is_empty() {
@@ -50,7 +50,6 @@ impl Log {
                 "this shard has gone back together with its witnesses, and lacks receipts that it had saved"
             );
             self.fork(false);
-            self.spare_strays();
             self.state.has_gone_back = true;
         }
         self.note_lacking(spans);
@@ -95,7 +94,7 @@ impl Log {
         Bookmark { signature: None, epoch, head: self.own_head(), missing: self.state.missing.0.len() }
     }
 
-    /// Whether it has lost receipts or holds since its last restore.
+    /// Whether it has lost receipts since its last restore.
     pub fn has_gone_back(&self) -> bool {
         self.state.has_gone_back
     }
@@ -103,12 +102,5 @@ impl Log {
     /// All the days of which it lacks records, or may.
     pub fn losses(&self) -> impl Iterator<Item = Loss> {
         self.state.losses.iter().copied().chain(self.state.missing.0.iter().map(Span::days))
-    }
-
-    /// The last day before that one on which the shard has had receipts, or may have lost some.
-    pub fn last_day_before(&self, before: Day) -> Option<Day> {
-        let eve = Day(before.0.checked_sub(1)?);
-        let lost = self.losses().filter(|loss| loss.from <= Some(eve)).map(|loss| loss.to.min(eve));
-        self.state.segments.iter().map(|segment| segment.day).filter(|day| *day <= eve).chain(lost).max()
     }
 }

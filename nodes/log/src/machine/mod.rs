@@ -1,38 +1,45 @@
 //! The replicated state of one shard.
 
+mod adopting;
 mod appending;
 mod archiving;
 mod descent;
-mod lineage;
 mod losing;
 mod offers;
 mod released;
+mod released_orders;
+mod resuming;
 mod retaining;
 mod state;
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
+pub use adopting::{Adopting, Adoption, Staging, Whence};
 use alibi_base::{PublicKey, codec};
+use alibi_directory::retention::Entry;
 use alibi_records::receipts::tree::TreeHead;
 use alibi_records::receipts::{Day, NotSaved, Saved};
 use alibi_replica::{Files, Machine};
 pub use appending::Append;
-pub use archiving::{Adoption, Archival, Inventory};
+pub use archiving::Archival;
 use descent::Trail;
 pub use descent::starts_with;
-pub use lineage::Branch;
 pub use offers::{CosignerId, Offers};
 use released::{FirstLost, FirstRetain};
+use released_orders::Doomed;
+pub use resuming::{Restored, Resuming};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use state::State;
 
-use crate::calls::{Doomed, Refusal};
 use crate::days::Span;
-use crate::store::{Dictionaries, Limits, Naming, Recent, Rows, Segment, Snapshots, View, Writer};
-use crate::{FirstOrders, Hold, Loss, Pruned, Totals};
+use crate::released::{Branch, FirstOrders, Hold};
+use crate::store::{Dictionaries, Limits, Naming, Recent, Rows, Segment, Snapshots, Tombstone, View, Writer};
+use crate::{Loss, Pruned, Totals};
 
+/// A command is known by its place in the list, so new ones go last.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Command {
     /// Only in what a release before 0.4 left in a replica's write-ahead log.
@@ -58,8 +65,8 @@ pub enum Command {
         bytes: ByteBuf,
         last: bool,
     },
-    /// Written by a restore.
-    Restored {
+    /// Only in what a release up to 0.8 has logged, as are all that have to do with its [orders](released_orders).
+    FirstRestored {
         orders: FirstOrders,
         /// [`Loss::UNDATED`], unless a release before 0.6 wrote it.
         today: Day,
@@ -77,18 +84,15 @@ pub enum Command {
         operator: PublicKey,
         today: Day,
     },
-    /// Written by a restore. A hold that was placed after the pruning does not bring its receipts back.
     PruneAgain(Pruned),
-    /// The same for a day that had lost receipts, with what the log that was pruned had had.
     PruneShared(Pruned, Vec<Branch>),
-    /// A random name for the log since its last loss, unless it has one.
     Name(u64),
     /// Only in what release 0.6 left in a replica's write-ahead log. It does nothing.
     FirstRoll(Day),
-    /// Spans that the witnesses or an endpoint saw before a restore.
     Compare(Vec<Span>),
     Archive(Archival),
-    Append(Append, Snapshots),
+    /// Only in what releases 0.7 and 0.8 have logged.
+    ThirdAppend(Append, Snapshots),
     /// A head of an endpoint's or a witness's has these spans, which the shard lacks, and so many changes to the holds.
     Lacking {
         spans: Vec<Span>,
@@ -96,17 +100,35 @@ pub enum Command {
         /// If so, the shard has gone back. Otherwise its restore lost them.
         is_of_this_epoch: bool,
     },
-    /// Written by a restore, for a segment that its copy never had.
     PruneAbsent(Pruned),
     /// The present tree may be offered to these cosigners, which have reached these sizes.
     Offer(Vec<(CosignerId, u64)>),
+    /// With the replicas' time, in milliseconds since 1970.
+    Append(Append, Snapshots, u64),
+    /// Seals any open segment.
+    Seal,
+    /// Entries of the ledger, which the directory's witnesses hold.
+    Learn {
+        shard: u16,
+        entries: Vec<Arc<Entry>>,
+    },
+    /// Gives a cut, at that time or later.
+    Cut(u64),
+    /// Deletes the segments at these leaves, and the tombstone's objects.
+    Bury(Tombstone, Vec<Range<u64>>),
+    Adopt(Adopting),
+    Restored(Box<Restored>),
+    /// The restored shard goes on without these spans.
+    Resume(Vec<Span>),
 }
 
 #[derive(Debug)]
 pub enum Outcome {
     /// One answer for each run.
     Appended(Vec<Result<Saved, NotSaved>>),
-    Refused(Refusal),
+    Cut(u64),
+    /// The shard has changed since the command was planned.
+    Refused,
     Done,
 }
 
@@ -138,11 +160,38 @@ impl Machine for Log {
     fn apply(&mut self, command: Command) -> io::Result<Outcome> {
         self.trail.note(self.tree());
         match command {
-            Command::FirstAppend(append) => self.append(append, None, true).map(Outcome::Appended),
+            Command::FirstAppend(append) => self.append(append, None, true, None).map(Outcome::Appended),
             Command::SecondAppend(append, snapshots) => {
-                self.append(append, Some(snapshots), true).map(Outcome::Appended)
+                self.append(append, Some(snapshots), true, None).map(Outcome::Appended)
             }
-            Command::Append(append, snapshots) => self.append(append, Some(snapshots), false).map(Outcome::Appended),
+            Command::ThirdAppend(append, snapshots) => {
+                self.append(append, Some(snapshots), false, None).map(Outcome::Appended)
+            }
+            Command::Append(append, ..) if self.resuming().is_some() => {
+                Ok(Outcome::Appended(vec![Err(NotSaved::Lagging); append.runs.len()]))
+            }
+            Command::Append(append, snapshots, now) => {
+                self.append(append, Some(snapshots), false, Some(now)).map(Outcome::Appended)
+            }
+            Command::Seal => {
+                self.seal_unless_resuming();
+                Ok(Outcome::Done)
+            }
+            Command::Learn { shard, entries } => {
+                self.learn(shard, entries);
+                Ok(Outcome::Done)
+            }
+            Command::Cut(now) => Ok(Outcome::Cut(self.give_cut(now))),
+            Command::Bury(tombstone, segments) => self.bury(tombstone, &segments).map(|()| Outcome::Done),
+            Command::Adopt(adopting) => self.adopt(adopting),
+            Command::Restored(restored) => {
+                self.begin_resuming(*restored);
+                Ok(Outcome::Done)
+            }
+            Command::Resume(lacking) => {
+                self.resume(lacking);
+                Ok(Outcome::Done)
+            }
             Command::FirstRetain { order, operator, today } => {
                 self.first_retain(order, operator, today).map(|()| Outcome::Done)
             }
@@ -160,7 +209,9 @@ impl Machine for Log {
                 self.take_name(name);
                 Ok(Outcome::Done)
             }
-            Command::Prune { doomed, operator, today } => self.prune(&doomed, operator, today),
+            Command::Prune { doomed, operator, today } => {
+                self.prune(&doomed, (operator, today)).map(|()| Outcome::Done)
+            }
             Command::AddSnapshots { segment, snapshots, last } => {
                 self.add_snapshots(segment, &snapshots, last).map(|()| Outcome::Done)
             }
@@ -168,22 +219,13 @@ impl Machine for Log {
                 self.add_index(segment, offset, &bytes, last);
                 Ok(Outcome::Done)
             }
-            Command::Restored { orders, today } => {
-                // A batch that was under way at midnight may be filed under the day before the one noted.
-                let eve = self.state.date.map(|date| Day(date.0.saturating_sub(1)));
-                let from = self.state.segments.last().map(|last| last.day).max(eve).map(|day| day.min(today));
-                self.fork(true);
-                self.spare_strays();
-                self.state.has_gone_back = false;
-                self.state.losses.push(Loss { from, to: today });
-                self.repeat(orders).map(|()| Outcome::Done)
-            }
+            Command::FirstRestored { orders, today } => self.restored(orders, today).map(|()| Outcome::Done),
             Command::FirstLost(lost) => {
                 self.note_first_lost(lost);
                 Ok(Outcome::Done)
             }
             Command::Offer(cosigners) => {
-                self.state.offers.make(self.state.tree.edge(), &cosigners);
+                self.state.later.offers.make(self.state.tree.edge(), &cosigners);
                 Ok(Outcome::Done)
             }
             Command::FirstRoll(_) => Ok(Outcome::Done),

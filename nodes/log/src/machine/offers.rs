@@ -70,7 +70,7 @@ impl Offers {
 
 impl Log {
     pub fn offers(&self) -> &Offers {
-        &self.state.offers
+        &self.state.later.offers
     }
 }
 

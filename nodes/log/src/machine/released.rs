@@ -1,4 +1,4 @@
-//! What releases up to 0.6 saved and logged of a shard.
+//! What earlier releases saved of a shard, and what those up to 0.6 logged.
 
 use std::io;
 use std::ops::Range;
@@ -10,12 +10,14 @@ use alibi_replica::Files;
 use serde::{Deserialize, Serialize};
 
 use super::Log;
-use super::state::{FORMAT, GONE_BACK, State, WITH_OFFERS};
+use super::state::{FORMAT, State};
 use crate::days::{Print, Span};
-use crate::keeping::older;
-use crate::store::{Naming, Segment, StoredTree};
+use crate::keeping::holding::older;
+use crate::store::{Catalogue, Naming, Segment, StoredTree};
 use crate::{Filter, Loss};
 
+/// Format 5, for a shard that had gone back.
+const GONE_BACK: u32 = 6;
 const MOST_FIRST_HOLDS: usize = 200;
 
 /// A segment in format 1.
@@ -56,15 +58,8 @@ impl State {
     /// Reads a save of this release or of an earlier one.
     pub fn decode(saved: &[u8]) -> io::Result<Self> {
         match codec::decode_prefix(saved).map_err(io::Error::other)? {
-            (WITH_OFFERS, state) => {
-                let (offers, rest) = codec::decode_prefix(state).map_err(io::Error::other)?;
-                Ok(Self { offers, ..Self::decode(rest)? })
-            }
-            (format @ (FORMAT | GONE_BACK), state) => Ok(Self {
-                has_gone_back: format == GONE_BACK,
-                ..Self::decode_present(state).map_err(io::Error::other)?
-            }),
-            (format @ 1..FORMAT, state) => Self::decode_released(format, state).map_err(io::Error::other),
+            (FORMAT, state) => Self::decode_present(state).map_err(io::Error::other),
+            (format @ 1..=GONE_BACK, state) => Self::decode_released(format, state).map_err(io::Error::other),
             (other, _) => {
                 Err(io::Error::other(format!("the log is stored in format {other}; this program reads {FORMAT}")))
             }
@@ -88,7 +83,16 @@ impl State {
             }
             // It ends with a day that is of no more use.
             4 => codec::decode(state).map(|(state, _): (_, Option<Day>)| state),
-            _ => Err(Malformed),
+            _ => {
+                let (state, rest): (Self, _) = codec::decode_prefix(state)?;
+                let state = Self { has_gone_back: format == GONE_BACK, ..state };
+                if rest.is_empty() {
+                    return Ok(state);
+                }
+                let (catalogue, rest) = codec::decode_prefix(rest)?;
+                let strays_pruned_before = (!rest.is_empty()).then(|| codec::decode(rest)).transpose()?;
+                Ok(Self { catalogue: Some(Catalogue { strays_pruned_before, ..catalogue }.into()), ..state })
+            }
         }
     }
 
@@ -117,7 +121,7 @@ impl Log {
                 let segments = self.state.segments.clone();
                 for segment in older(&segments, before, today) {
                     if let (Some(number), false) = (self.kept_segment(segment.leaves.start), self.is_held(segment)?) {
-                        return self.delete(number, operator, today);
+                        return self.delete(number, (operator, today));
                     }
                 }
             }

@@ -4,22 +4,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use alibi_base::codec;
+use alibi_directory::retention::Ledger;
 use alibi_records::receipts::Day;
 use serde::{Deserialize, Serialize};
 
-use super::Offers;
-use super::lineage::Lineage;
+use super::released_orders::Lineage;
+use super::{Offers, Resuming, Staging};
 use crate::days::{Filed, Missing};
-use crate::store::{Catalogue, Segment, Spared, StoredTree};
+use crate::store::{Catalogue, Key, Segment, Spared, StoredTree};
 use crate::{Filter, Loss, Totals};
 
 /// Those before it are [released](super::released).
-pub const FORMAT: u32 = 5;
-/// The same, for a shard that has gone back. An earlier release would forget that, and so must not read it.
-pub const GONE_BACK: u32 = 6;
-/// The offers to cosigners, and then one of those two.
-pub const WITH_OFFERS: u32 = 7;
+pub const FORMAT: u32 = 8;
 
+/// What is not skipped is as release 0.8 saved it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
     pub tree: StoredTree,
@@ -27,9 +25,9 @@ pub struct State {
     /// Whether the last segment still takes records.
     pub open: bool,
     pub totals: Totals,
+    /// Of releases up to 0.8, as are the versions and the lineage.
     pub holds: BTreeMap<String, Filter>,
     pub losses: Vec<Loss>,
-    /// Of the holds, and of those that were released. One that a release before 0.6 placed has none.
     pub hold_versions: BTreeMap<String, u64>,
     /// The last day that a leader noted.
     pub date: Option<Day>,
@@ -41,32 +39,41 @@ pub struct State {
     /// Since its last restore.
     #[serde(skip)]
     pub has_gone_back: bool,
-    /// Once the shard has an archive. It is saved after the rest.
+    /// Once the shard has an archive.
     #[serde(skip)]
     pub catalogue: Option<Arc<Catalogue>>,
     #[serde(skip)]
+    pub later: Later,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Later {
     pub offers: Offers,
+    pub ledger: Ledger,
+    /// Whether the ledger has what earlier releases had ordered of this shard.
+    pub is_converted: bool,
+    /// The highest that it has given or learned of.
+    pub last_cut: u64,
+    pub resuming: Option<Resuming>,
+    /// Those with which another history of the shard may have begun an archive.
+    pub keys: Vec<Key>,
+    /// The latest.
+    pub staging: Staging,
 }
 
 impl State {
     pub fn encode(&self) -> Vec<u8> {
-        let format = if self.has_gone_back { GONE_BACK } else { FORMAT };
-        let mut bytes = codec::encode(&(WITH_OFFERS, &self.offers, format, self));
-        if let Some(catalogue) = &self.catalogue {
-            codec::encode_into(&mut bytes, catalogue);
-            catalogue.strays_pruned_before.iter().for_each(|day| codec::encode_into(&mut bytes, day));
-        }
-        bytes
+        let catalogue =
+            self.catalogue.as_deref().map(|it| (it, it.strays_pruned_before, &it.tombstones, &it.other_keys));
+        codec::encode(&(FORMAT, self, self.has_gone_back, catalogue, &self.later))
     }
 
     /// Reads what follows the format's number.
     pub fn decode_present(saved: &[u8]) -> Result<Self, codec::Malformed> {
-        let (state, rest) = codec::decode_prefix(saved)?;
-        if rest.is_empty() {
-            return Ok(state);
-        }
-        let (catalogue, rest) = codec::decode_prefix(rest)?;
-        let strays_pruned_before = (!rest.is_empty()).then(|| codec::decode(rest)).transpose()?;
-        Ok(Self { catalogue: Some(Catalogue { strays_pruned_before, ..catalogue }.into()), ..state })
+        let (state, has_gone_back, catalogue, later): (_, _, Option<_>, _) = codec::decode(saved)?;
+        let catalogue = catalogue.map(|(catalogue, strays_pruned_before, tombstones, other_keys)| {
+            Catalogue { strays_pruned_before, tombstones, other_keys, ..catalogue }.into()
+        });
+        Ok(Self { has_gone_back, catalogue, later, ..state })
     }
 }

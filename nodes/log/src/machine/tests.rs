@@ -1,9 +1,12 @@
 //! The state machine on seeded commands, with segments and generations small enough to turn over often.
 
 mod archiving;
+mod converting;
 mod items;
+mod keeping;
 mod losing;
 mod restoring;
+mod world;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc;
@@ -12,7 +15,7 @@ use alibi_base::{Hash, Identity, Signature, codec};
 use alibi_proof::{Borders, Disc, Policy, Timing, Timings, Verdict};
 use alibi_records::receipts::tree::Nodes;
 use alibi_records::receipts::{
-    Anchor, Basis, Body, Circuits, Claim, Context, Hop, Link, Record, Run, Session, check_signatures,
+    Anchor, Basis, Body, Circuits, Claim, Context, Hop, Link, Record, Run, RunId, Session, check_signatures,
 };
 use alibi_records::snapshot::{Anchors, CircuitKey, Entry, Head, Kind, SnapshotId};
 use alibi_replica::{GroupName, Options, Replica, Witnesses};
@@ -20,13 +23,12 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::state::GONE_BACK;
+use super::state::FORMAT;
 use super::*;
-use crate::calls::{Cursor, Page, Read, Retained, Submit};
-use crate::keeping::{older, unheld};
-use crate::restoring::carry_out;
+use crate::calls::{Cursor, Page, Read, Submit};
+use crate::keeping::holding::{foreign_to, older};
 use crate::store::{ReadError, Snapshot};
-use crate::{Filter, Orders, TILE_LEAVES};
+use crate::{Filter, TILE_LEAVES};
 
 const SMALL: Limits = Limits { runs_bytes: 30_000, parts_bytes: 4_000, recent_leaves: 150 };
 
@@ -117,7 +119,7 @@ fn append(log: &Log, day: Day, runs: &[(Context, Run)]) -> Command {
     let named: BTreeSet<_> = runs.iter().map(|(_, run)| run.claims()[0].snapshot).collect();
     named.into_iter().filter(|id| !log.has_snapshot(day, id)).for_each(|id| _ = snapshots.push(id, snapshot(id)));
     let runs = runs.iter().map(|(_, run)| (run.clone(), [Verdict::FORGED][..].into())).collect();
-    Command::Append(Append { day, contexts, runs }, snapshots)
+    Command::Append(Append { day, contexts, runs }, snapshots, 1)
 }
 
 /// Each has another of ten landmarks in a new run.
@@ -141,12 +143,7 @@ fn read(log: &Log, filter: &Filter, tree: TreeHead) -> Vec<(u64, Context, Record
 fn read_in(mut view: View, filter: &Filter, tree: TreeHead) -> Vec<(u64, Context, Record)> {
     let (mut cursor, mut contexts, mut found) = (Cursor::default(), BTreeMap::new(), Vec::new());
     while cursor.leaf < tree.size {
-        let page = match view.page(filter, tree.size, cursor) {
-            Err(ReadError::Pruned(gone)) => {
-                Page { next: Cursor { leaf: gone.end(), contexts_from: 0 }, ..Page::default() }
-            }
-            page => page.unwrap(),
-        };
+        let (page, _) = view.page(filter, tree.size, cursor).unwrap();
         contexts.extend(page.contexts);
         let mut leaves = Vec::new();
         for (leaf, stored) in page.records {
@@ -162,6 +159,16 @@ fn read_in(mut view: View, filter: &Filter, tree: TreeHead) -> Vec<(u64, Context
         cursor = page.next;
     }
     found
+}
+
+/// Whether a reader would be told of no prune.
+fn is_whole(mut view: View, filter: &Filter, tree: TreeHead) -> bool {
+    let mut cursor = Cursor::default();
+    while cursor.leaf < tree.size {
+        let (page, None) = view.page(filter, tree.size, cursor).unwrap() else { return false };
+        cursor = page.next;
+    }
+    true
 }
 
 fn files(log: &Log) -> Vec<(Vec<u8>, String)> {
@@ -184,7 +191,8 @@ async fn a_segment_that_a_release_began_gets_only_the_anchors_that_change_whethe
             let mut run = run(&context, rng);
             run.body.claims_mut()[0].snapshot.number = number;
             let command = match append(&log, Day(1), &[(context.clone(), run)]) {
-                Command::Append(runs, snapshots) if number <= 2 => Command::SecondAppend(runs, snapshots),
+                Command::Append(runs, snapshots, _) if number <= 2 => Command::SecondAppend(runs, snapshots),
+                Command::Append(runs, snapshots, _) => Command::ThirdAppend(runs, snapshots),
                 command => command,
             };
             log.apply(command).unwrap();
@@ -347,7 +355,9 @@ async fn no_reader_of_a_growing_segment_waits_for_another() {
         let (done, pages) = mpsc::channel();
         for reader in 0..10 {
             let (mut view, size, done) = (log.view(dictionaries.clone()), log.tree().size, done.clone());
-            std::thread::spawn(move || done.send(view.page(&story(reader % 5), size, Cursor::default()).unwrap()).ok());
+            std::thread::spawn(move || {
+                done.send(view.page(&story(reader % 5), size, Cursor::default()).unwrap().0).ok()
+            });
         }
         for _ in 0..10 {
             let page = pages.recv_timeout(std::time::Duration::from_secs(20)).expect("a reader is stuck");
@@ -366,7 +376,7 @@ async fn an_old_releases_segment_is_served_once_it_has_its_snapshots() {
         run.body.claims_mut()[0].snapshot.hash = None;
         (context.clone(), run)
     };
-    let Command::Append(old, snapshots) = append(&log, Day(1), &Vec::from_iter((0..100).map(|_| old_run()))) else {
+    let Command::Append(old, snapshots, _) = append(&log, Day(1), &Vec::from_iter((0..100).map(|_| old_run()))) else {
         panic!()
     };
     log.apply(Command::FirstAppend(old)).unwrap();
@@ -387,10 +397,14 @@ async fn an_old_releases_segment_is_served_once_it_has_its_snapshots() {
     assert!(log.state.segments[0].indexed && scanned.len() == 101 && read(&log, &story(1), log.tree()) == scanned);
 }
 
+/// What release 0.8 would have ordered deleted, under holds with no dates.
 fn prunable(log: &Log, before: Day) -> Vec<Doomed> {
     let (segments, holds) = (log.segments(), Vec::from_iter(log.state.holds.values().cloned()));
-    let found = unheld(&log.source(), segments, &holds, older(segments, before, Day(200))).unwrap();
-    found.iter().map(|it| Doomed { leaves: it.leaves.clone(), day: it.day, holds: log.holds_mark() }).collect()
+    let is_unheld = |it: &&Segment| holds.is_empty() || foreign_to(&log.source(), it, holds.clone()).unwrap() == holds;
+    older(segments, before, Day(200))
+        .filter(is_unheld)
+        .map(|it| Doomed { leaves: it.leaves.clone(), day: it.day, holds: log.holds_mark() })
+        .collect()
 }
 
 fn order_to_prune(doomed: Doomed) -> Command {
@@ -413,16 +427,6 @@ fn hold(log: &mut Log, name: &str, version: u64, filter: Option<Filter>) {
 
 fn days_left(log: &Log) -> Vec<u16> {
     read(log, &Filter::default(), log.tree()).iter().map(|(.., record)| record.day.0).collect()
-}
-
-#[tokio::test]
-async fn pruning_takes_only_segments_that_are_old_enough_and_not_held() {
-    // The first and the last were saved under a wrong clock.
-    let mut log = log_of_days(&[(0, 5000), (1, 1), (2, 2), (3, 3), (4, 4), (5, 0)]).await;
-    hold(&mut log, "case", 1, Some(story(2)));
-    hold(&mut log, "later", 1, Some(Filter { from: Some(Day(3)), ..story(1) }));
-    prunable(&log, Day(4)).into_iter().for_each(|doomed| drop(log.apply(order_to_prune(doomed)).unwrap()));
-    assert_eq!(days_left(&log), [5000, 2, 4, 0]);
 }
 
 #[tokio::test]
@@ -449,14 +453,6 @@ async fn an_old_releases_orders_do_what_they_did() {
 }
 
 #[tokio::test]
-async fn a_dated_hold_keeps_all_that_an_audit_of_its_dates_reads() {
-    // Client 1's session runs from day 2 to day 9. Client 6 has the same story.
-    let mut log = log_of_days(&[(6, 1), (1, 2), (2, 3), (3, 4), (1, 5), (4, 6), (6, 7), (2, 8), (1, 9)]).await;
-    hold(&mut log, "case", 1, Some(Filter { from: Some(Day(5)), to: Some(Day(6)), ..story(1) }));
-    assert_eq!(Vec::from_iter(prunable(&log, Day(20)).iter().map(|doomed| doomed.day.0)), [1, 3, 7, 8]);
-}
-
-#[tokio::test]
 async fn a_read_passes_over_a_pruned_segment_only_if_all_that_it_seeks_was_held() {
     let by = |clients: &[u8]| Filter {
         clients: Some(clients.iter().map(|it| PublicKey([*it; 32])).collect()),
@@ -473,125 +469,10 @@ async fn a_read_passes_over_a_pruned_segment_only_if_all_that_it_seeks_was_held(
     holds.into_iter().enumerate().for_each(|(number, filter)| hold(&mut log, &number.to_string(), 1, Some(filter)));
     prunable(&log, Day(5)).into_iter().for_each(|doomed| drop(log.apply(order_to_prune(doomed)).unwrap()));
     assert_eq!(days_left(&log), [2, 9], "a hold keeps a label in another case");
-    let is_whole = |filter| log.view(Arc::default()).page(&filter, log.tree().size, Cursor::default()).is_ok();
+    let is_whole = |filter| is_whole(log.view(Arc::default()), &filter, log.tree());
     assert_eq!([of(&["story-1", "story-2"]), by(&[7, 8]), both].map(is_whole), [true; 3]);
     let open = [Filter::default(), of(&["story-1", "story-4"]), by(&[7, 9]), story(0), story(3)];
     assert_eq!(open.map(is_whole), [false; 5]);
-}
-
-#[tokio::test]
-async fn a_restore_that_repeats_a_prune_still_knows_which_held_stories_it_spared() {
-    let days = [(4, 1), (1, 2), (9, 9)];
-    let (mut pruned, mut copy, mut orders) = (log_of_days(&days).await, log_of_days(&days).await, Orders::default());
-    hold(&mut pruned, "case", 1, Some(story(1)));
-    prunable(&pruned, Day(5)).into_iter().for_each(|doomed| drop(pruned.apply(order_to_prune(doomed)).unwrap()));
-    hold(&mut pruned, "too late", 1, Some(story(4)));
-    orders.learn(&[Retained { holds: pruned.holds(), pruned: pruned.prunings(0), ..Retained::default() }]);
-    carry_out(&mut copy, None, &orders, 0, Vec::new()).unwrap();
-    assert_eq!(days_left(&copy), [2, 9]);
-    let is_whole = |filter| copy.view(Arc::default()).page(&filter, copy.tree().size, Cursor::default()).is_ok();
-    assert_eq!([story(1), story(4), Filter::default()].map(is_whole), [true, false, false]);
-}
-
-/// Receipts of one day, with a restore at each 0.
-async fn log_of(clients: &[u8]) -> Log {
-    let mut log = new_log(SMALL).await;
-    for (place, &client) in clients.iter().enumerate() {
-        let (context, mut rng) = (context(client, 0), StdRng::seed_from_u64(client.into()));
-        let command = match client {
-            0 => {
-                carry_out(&mut log, None, &Orders::default(), 0, Vec::new()).unwrap();
-                Command::Name(clients[place + 1].into())
-            }
-            _ => append(&log, Day(1), &[(context.clone(), run(&context, &mut rng))]),
-        };
-        log.apply(command).unwrap();
-    }
-    log
-}
-
-/// Those for a day that was restored once before, then pruned, and then held.
-async fn orders_after_pruning() -> Orders {
-    let (mut pruned, mut orders) = (log_of(&[1, 0, 11, 21]).await, Orders::default());
-    prunable(&pruned, Day(9)).into_iter().for_each(|doomed| drop(pruned.apply(order_to_prune(doomed)).unwrap()));
-    hold(&mut pruned, "later", 1, Some(story(1)));
-    orders.learn(&[Retained { holds: pruned.holds(), pruned: pruned.prunings(0), ..Retained::default() }]);
-    orders
-}
-
-async fn restored_after_pruning(copy: &[u8]) -> Log {
-    let (mut log, orders) = (log_of(copy).await, orders_after_pruning().await);
-    carry_out(&mut log, None, &orders, 0, Vec::new()).unwrap();
-    log
-}
-
-#[tokio::test]
-async fn a_hold_brings_back_no_pruned_receipt_of_a_day_that_had_lost_others() {
-    // The last two have a held receipt that was lost, and that nobody had deleted.
-    for (copy, left) in [(&[1][..], 0), (&[1, 0, 11], 0), (&[1, 0, 11, 21], 0), (&[1, 6], 1), (&[1, 0, 6], 1)] {
-        let log = restored_after_pruning(copy).await;
-        assert_eq!(days_left(&log).len(), left, "{copy:?}");
-        assert_eq!(log.still_has(&orders_after_pruning().await.pruned[0].record), None, "{copy:?}");
-    }
-}
-
-#[tokio::test]
-async fn a_restore_keeps_each_lost_receipt_that_a_prune_might_have_kept() {
-    let look_alike = Filter { stories: Some(["STORY-2".to_owned()].into()), ..Filter::default() };
-    let from = |day, filter| Filter { from: Some(Day(day)), ..filter };
-    let on_the_next_day = Filter { to: Some(Day(2)), ..from(2, story(3)) };
-    for (filter, left) in
-        [(look_alike, 1), (from(2, story(2)), 1), (from(7, story(2)), 1), (on_the_next_day, 1), (story(3), 0)]
-    {
-        let (mut copy, mut orders) = (log_of(&[1, 2]).await, orders_after_pruning().await);
-        orders.holds = [("case".into(), Hold { version: 1, filter: Some(filter.clone()) })].into();
-        carry_out(&mut copy, None, &orders, 0, Vec::new()).unwrap();
-        assert_eq!(clients_left(&copy), vec![2; left], "{filter}");
-    }
-}
-
-fn clients_left(log: &Log) -> Vec<u8> {
-    read(log, &Filter::default(), log.tree()).iter().map(|it| it.1.session.client.0[0]).collect()
-}
-
-#[tokio::test]
-async fn a_restore_deletes_a_pruned_receipt_beside_a_held_one_that_it_brings_back() {
-    assert_eq!(clients_left(&restored_after_pruning(&[1, 6]).await), [6]);
-}
-
-#[tokio::test]
-async fn each_restore_from_one_copy_brings_its_held_receipt_back_until_that_is_pruned_too() {
-    let mut orders = orders_after_pruning().await;
-    for (is_pruned, left) in [(false, &[6][..]), (false, &[6]), (true, &[6]), (false, &[])] {
-        let mut log = log_of(&[1, 6]).await;
-        // So the restore's own loss does not touch the pruned day.
-        log.apply(Command::Date(Day(5))).unwrap();
-        carry_out(&mut log, None, &orders, 0, Vec::new()).unwrap();
-        log.apply(Command::Name(99)).unwrap();
-        assert_eq!(clients_left(&log), left);
-        if is_pruned {
-            hold(&mut log, "later", 2, None);
-            prunable(&log, Day(9)).into_iter().for_each(|doomed| drop(log.apply(order_to_prune(doomed)).unwrap()));
-            hold(&mut log, "later", 3, Some(story(1)));
-        }
-        orders.learn(&[Retained { holds: log.holds(), pruned: log.prunings(0), ..Retained::default() }]);
-    }
-}
-
-/// A shard that has gone back does not know where its lost receipts began.
-#[tokio::test]
-#[should_panic(expected = "a known issue")]
-async fn known_issue_a_restore_deletes_a_pruned_receipt_beside_a_held_one_that_old_disks_had_lost() {
-    let (mut pruned, mut copy, mut orders) = (log_of(&[1]).await, log_of(&[1, 6]).await, Orders::default());
-    pruned.apply(Command::Lacking { spans: copy.spans(), hold_changes: 0, is_of_this_epoch: true }).unwrap();
-    carry_out(&mut pruned, None, &orders, 0, Vec::new()).unwrap();
-    prunable(&pruned, Day(9)).into_iter().for_each(|doomed| drop(pruned.apply(order_to_prune(doomed)).unwrap()));
-    hold(&mut pruned, "later", 1, Some(story(1)));
-    orders.learn(&[Retained { holds: pruned.holds(), pruned: pruned.prunings(0), ..Retained::default() }]);
-    carry_out(&mut copy, None, &orders, 0, Vec::new()).unwrap();
-    assert!(clients_left(&copy).contains(&6));
-    assert!(copy.still_has(&orders.pruned[0].record).is_some());
-    assert_eq!(clients_left(&copy), [6], "a known issue");
 }
 
 /// A cosigner that holds such a checkpoint would otherwise sign no later one.
@@ -620,9 +501,9 @@ async fn a_late_order_neither_takes_a_hold_back_nor_prunes_what_is_held_since() 
     for (version, filter) in [(1, Some(story(1))), (2, None), (3, Some(story(2))), (1, Some(story(1))), (2, None)] {
         hold(&mut log, "case", version, filter);
     }
-    assert_eq!(log.holds()["case"], Hold { version: 3, filter: Some(story(2)) });
+    assert_eq!(log.legacy(0).orders.holds["case"], Hold { version: 3, filter: Some(story(2)) });
     for doomed in late {
-        assert!(matches!(log.apply(order_to_prune(doomed)).unwrap(), Outcome::Refused(Refusal::Changed)));
+        log.apply(order_to_prune(doomed)).unwrap();
     }
     let first = prunable(&log, Day(9)).remove(0);
     for _ in 0..2 {
@@ -666,7 +547,7 @@ async fn no_damaged_message_or_state_causes_a_panic() {
     let submit =
         Submit { contexts: vec![runs[0].0.clone().into()], runs: vec![runs[0].1.clone()], ..Submit::default() };
     let request = Read { filter: story(1).into(), size: head.size, cursor: Cursor::default() };
-    let page = view.page(&story(1), head.size, Cursor::default()).unwrap();
+    let (page, _) = view.page(&story(1), head.size, Cursor::default()).unwrap();
     let mut damage = |mut bytes: Vec<u8>| {
         for _ in 0..rng.random_range(1..4) {
             let at = rng.random_range(0..bytes.len());
@@ -702,7 +583,7 @@ async fn no_damaged_message_or_state_causes_a_panic() {
         let _ = State::decode(&damage(log.save()));
     }
     assert!(decoded > 500);
-    assert!(State::decode(&codec::encode(&(GONE_BACK + 1, &log.state))).unwrap_err().to_string().contains("format"));
+    assert!(State::decode(&codec::encode(&(FORMAT + 1, &log.state))).unwrap_err().to_string().contains("format"));
 }
 
 #[test]

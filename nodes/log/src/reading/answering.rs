@@ -26,6 +26,7 @@ impl Reading {
         bookmark: &Bookmark,
         patience: Option<Duration>,
     ) -> Result<Vec<Span>, Unavailable> {
+        self.in_service()?;
         let (replica, head) = (self.replica.clone(), bookmark.head.clone());
         let compare = spawn_blocking(move || replica.local(|log| log.has_tree_of(&head)));
         let known = self.replica.unless_reads_hang(compare).await?.or(Err(Unavailable::CatchingUp))??;

@@ -18,6 +18,8 @@ const CACHED_BLOCKS: usize = 8192;
 /// One read also takes the blocks between two that are this near.
 const NEAR_BLOCKS: u64 = 3;
 const MOST_SUSPECTS: usize = 64;
+/// A file that the leader keeps writing to each store.
+pub const MARK: &str = "mark";
 const EIO: i32 = 5;
 
 pub type Block = Arc<Vec<u8>>;
@@ -179,6 +181,12 @@ impl Archive {
             mended.failed.entry(store).or_insert_with(|| "no store that answers has a sound copy".into());
         }
         mended
+    }
+
+    /// Whether a store has any file at all of the shard's.
+    pub fn is_in_use(&self, store: usize, folder: Folder) -> bool {
+        let store = &self.stores[store];
+        store.version(&folder.path(MARK)).is_ok() || store.folders(&folder.path("")).is_ok_and(|days| !days.is_empty())
     }
 
     /// The path of each object that a store has chunks of, with their bytes.

@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use std::sync::Arc;
+
 use alibi_base::Hash;
 use alibi_records::receipts::Day;
 use serde::{Deserialize, Serialize};
 
-use super::{Cut, Key, Keyed, Object, ObjectId};
+use super::{Cut, Key, Keyed, Object, ObjectId, Tombstone};
 
 /// It is part of the replicated state, so every replica and every backup that names an object has its key.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,11 +17,17 @@ pub struct Catalogue {
     pub cut: Cut,
     /// A segment that is pruned has none.
     pub entries: BTreeMap<ObjectId, Entry>,
-    /// The objects whose segments were pruned. One that a restore lost may have the same day and leaves.
+    /// The objects of which every receipt is pruned.
     pub pruned: BTreeSet<Hash>,
-    /// How far the operator has pruned since the shard last lost receipts. It is saved after the rest.
+    /// How far release 0.8 had pruned the objects that it did not list. This and what follows are saved apart.
     #[serde(skip)]
     pub strays_pruned_before: Option<Day>,
+    /// By name.
+    #[serde(skip)]
+    pub tombstones: BTreeMap<Hash, Arc<Tombstone>>,
+    /// Of the adopted objects that another history of the shard sealed under a key of its own.
+    #[serde(skip)]
+    pub other_keys: BTreeMap<Hash, Key>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,21 +47,37 @@ pub enum Custody {
 
 impl Catalogue {
     pub fn new(key: Key, cut: Cut) -> Self {
-        Self { key, cut, entries: BTreeMap::new(), pruned: BTreeSet::new(), strays_pruned_before: None }
+        let (entries, pruned, strays_pruned_before, tombstones, other_keys) = Default::default();
+        Self { key, cut, entries, pruned, strays_pruned_before, tombstones, other_keys }
     }
 
     pub fn prune(&mut self, id: ObjectId) {
         self.pruned.extend(self.entries.remove(&id).map(|entry| entry.object.hash));
     }
 
-    /// Whether the shard has archived it, be it pruned since.
-    pub fn knows(&self, object: &Object) -> bool {
-        let own = self.entries.get(&object.contents.id());
-        own.is_some_and(|own| own.object.hash == object.hash) || self.pruned.contains(&object.hash)
+    pub fn bury(&mut self, tombstone: Tombstone) {
+        self.pruned.extend(&tombstone.objects);
+        self.other_keys.retain(|object, _| !tombstone.objects.contains(object));
+        self.tombstones.insert(tombstone.name(&self.key), tombstone.into());
+    }
+
+    /// The objects that have a tombstone.
+    pub fn buried(&self) -> BTreeSet<Hash> {
+        self.tombstones.values().flat_map(|tombstone| &tombstone.objects).copied().collect()
+    }
+
+    /// Whether the shard lists this object, or has pruned it.
+    pub fn knows(&self, object: Hash) -> bool {
+        self.pruned.contains(&object) || self.entries.values().any(|entry| entry.object.hash == object)
+    }
+
+    /// All that it [knows](Self::knows).
+    pub fn hashes(&self) -> BTreeSet<Hash> {
+        self.entries.values().map(|entry| entry.object.hash).chain(self.pruned.iter().copied()).collect()
     }
 
     pub fn keyed(&self, object: &Object) -> Keyed {
-        Keyed::new(object.clone(), &self.key)
+        Keyed::new(object.clone(), self.other_keys.get(&object.hash).unwrap_or(&self.key))
     }
 
     pub fn has_dropped(&self, id: ObjectId) -> bool {

@@ -8,7 +8,7 @@ use std::io;
 use std::ops::Range;
 
 use alibi_base::{Hash, codec};
-use alibi_records::receipts::Context;
+use alibi_records::receipts::{Context, Session};
 use alibi_replica::Files;
 use foldhash::HashSet;
 use serde::de::DeserializeOwned;
@@ -160,7 +160,7 @@ impl Index {
         places.into_iter().map(|place| decode(&self.index, place)).collect()
     }
 
-    pub fn taken(&self, filter: &Filter) -> io::Result<Taken> {
+    pub fn taken(&self, filter: &Filter, is_left: impl Fn(&Session) -> bool) -> io::Result<Taken> {
         let entries = self.entries(self.rows(filter)?)?;
         if self.parts.is_away() {
             let own =
@@ -172,7 +172,8 @@ impl Index {
         }
         let (filter, mut contexts, mut tiles) = (filter.matcher(), Vec::new(), Vec::new());
         for entry in entries {
-            if matches!(self.part(entry.session)?, Part::Session(session) if filter.takes_session(&session)) {
+            if matches!(self.part(entry.session)?, Part::Session(session) if filter.takes_session(&session) && is_left(&session))
+            {
                 entry.contexts.iter().for_each(|&number| mark(&mut contexts, number));
                 entry.steps.iter().fold(0, |last, step| {
                     mark(&mut tiles, last + step);

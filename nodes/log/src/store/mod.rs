@@ -3,13 +3,15 @@
 //! The log is cut into segments of one day at most, each of which can be read, archived or deleted alone. The tree's hashes
 //! are kept apart, for ever, and only from the level of a *tile* up: lower ones are worked out from the records.
 //!
-//! Where a restore has lost a segment and taken back the next, the leaves between are all padding.
+//! Where a restore by release 0.8 has lost a segment and taken back the next, the leaves between are all padding.
 
 mod ahead;
 mod archive;
 mod cached;
 mod catalogue;
+mod cover;
 mod cut;
+mod found;
 pub mod index;
 pub mod items;
 mod object;
@@ -21,6 +23,7 @@ mod segment;
 mod snapshots;
 mod source;
 mod spared;
+mod tombstone;
 mod tree;
 mod view;
 mod writer;
@@ -31,19 +34,22 @@ use alibi_base::codec;
 use serde::de::DeserializeOwned;
 
 pub use ahead::Ahead;
-pub use archive::{Archive, Mended, unreadable};
+pub use archive::{Archive, MARK, Mended, unreadable};
 use cached::Cached;
 pub use catalogue::{Catalogue, Custody, Entry};
+pub use cover::Cover;
 pub use cut::Cut;
+pub use found::{Found, Likeness};
 pub use object::{Contents, Folder, Key, Keyed, Object, ObjectId, Packer, SEALED_BYTES};
 pub use parts::Dictionaries;
 pub use recent::Recent;
 pub use records::Records;
-pub use segment::{Limits, Naming, Segment};
+pub use segment::{Limits, Naming, Segment, Stamp};
 use snapshots::Heads;
 pub use snapshots::{Rows, Snapshot, Snapshots, needed_snapshots};
 pub use source::Source;
 pub use spared::{Spared, with_eve};
+pub use tombstone::Tombstone;
 pub use tree::{StoredTree, padding, tile_root};
 pub use view::{ReadError, View};
 pub use writer::Writer;

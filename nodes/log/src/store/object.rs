@@ -43,6 +43,11 @@ impl Key {
         let folder = Folder { network: Hash::of("alibi archive", &first_log_key), shard };
         Self { folder, secret: Hash::of("alibi archive key", &(signing_key.seed(), shard)).into() }
     }
+
+    /// One that nobody else can work out.
+    pub fn hash(&self, domain: &str, value: &impl Serialize) -> Hash {
+        Hash::of(domain, &(self.secret, value))
+    }
 }
 
 impl Folder {
@@ -63,6 +68,8 @@ pub enum Contents {
     Segment(Segment),
     /// The lower hashes over these leaves.
     Tree(Range<u64>),
+    /// The object of this segment, which the shard has adopted from another leaf on. Its files are named by that.
+    Moved(Segment, u64),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,9 +82,18 @@ pub struct Object {
 }
 
 impl Contents {
+    /// As the object itself has it.
+    pub fn segment(&self) -> Option<&Segment> {
+        match self {
+            Self::Segment(segment) | Self::Moved(segment, _) => Some(segment),
+            Self::Tree(_) => None,
+        }
+    }
+
     pub fn id(&self) -> ObjectId {
         match self {
             Self::Segment(segment) => ObjectId::Segment(segment.leaves.start),
+            Self::Moved(_, start) => ObjectId::Segment(*start),
             Self::Tree(leaves) => ObjectId::Tree(leaves.start),
         }
     }
@@ -86,13 +102,14 @@ impl Contents {
     pub fn files(&self) -> Vec<(String, u64)> {
         match self {
             Self::Segment(segment) => segment.files().into(),
+            Self::Moved(segment, start) => segment.moved_to(*start).files().into(),
             Self::Tree(leaves) => vec![(Cut::file(leaves.start), Cut::piece_bytes(leaves))],
         }
     }
 
     pub fn bytes(&self) -> u64 {
         match self {
-            Self::Segment(segment) => segment.bytes(),
+            Self::Segment(segment) | Self::Moved(segment, _) => segment.bytes(),
             Self::Tree(leaves) => Cut::piece_bytes(leaves),
         }
     }
@@ -132,7 +149,7 @@ impl Contents {
 
     /// An object's first block, less its padding.
     pub fn heading(&self) -> Vec<u8> {
-        codec::encode(&(FORMAT, self))
+        codec::encode(&(FORMAT, self.segment().cloned().map_or_else(|| self.clone(), Self::Segment)))
     }
 
     /// What an object's first block says.
@@ -145,7 +162,7 @@ impl Contents {
 impl fmt::Display for Contents {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Segment(segment) => write!(f, "receipts of {}", segment.day),
+            Self::Segment(segment) | Self::Moved(segment, _) => write!(f, "receipts of {}", segment.day),
             Self::Tree(leaves) => write!(f, "the hashes of records {} to {}", leaves.start, leaves.end - 1),
         }
     }
@@ -155,7 +172,7 @@ impl Object {
     /// The folder of its chunks, within its shard's.
     pub fn path(&self) -> String {
         match &self.contents {
-            Contents::Segment(Segment { day, leaves, .. }) => {
+            Contents::Segment(Segment { day, leaves, .. }) | Contents::Moved(Segment { day, leaves, .. }, _) => {
                 format!("{day}/{}-{}-{}", leaves.start, leaves.end, self.hash)
             }
             Contents::Tree(leaves) => format!("tree/{}-{}-{}", leaves.start, leaves.end, self.hash),
@@ -181,7 +198,7 @@ pub struct Keyed {
 
 impl Keyed {
     pub fn new(object: Object, key: &Key) -> Self {
-        let own = UnboundKey::new(&AES_256_GCM, &Hash::of("alibi archived object", &(key.secret, object.hash)).0);
+        let own = UnboundKey::new(&AES_256_GCM, &key.hash("alibi archived object", &object.hash).0);
         Self { object, folder: key.folder, key: LessSafeKey::new(own.expect("a hash is as long as a key")) }
     }
 
@@ -241,7 +258,7 @@ impl Packer {
     pub fn new(files: &Files, contents: Contents, key: &Key) -> io::Result<Self> {
         let hash = |chunk| contents.plain_chunk(files, chunk).map(|plain| Hash::of_parts(&[&plain]));
         let hashes = contents.chunks().map(hash).collect::<io::Result<Vec<_>>>()?;
-        let object = Object { contents, hash: Hash::of("alibi archived chunks", &(key.secret, &hashes)) };
+        let object = Object { contents, hash: key.hash("alibi archived chunks", &hashes) };
         Ok(Self { keyed: Keyed::new(object, key), files: files.clone(), hashes })
     }
 

@@ -106,12 +106,12 @@ impl Dictionary {
         self.parts().filter_map(|(part, _)| if let Part::Session(session) = part { Some(&**session) } else { None })
     }
 
-    /// For each part, whether it is a session that the filter takes, or a context of one.
-    pub fn taken(&self, filter: &Filter) -> Vec<bool> {
+    /// For each part, whether it is a session that is left and that the filter takes, or a context of one.
+    pub fn taken(&self, filter: &Filter, is_left: impl Fn(&Session) -> bool) -> Vec<bool> {
         let (filter, mut taken) = (filter.matcher(), Vec::new());
         for (part, _) in self.parts() {
             taken.push(match part {
-                Part::Session(session) => filter.takes_session(session),
+                Part::Session(session) => filter.takes_session(session) && is_left(session),
                 Part::Context { session, .. } | Part::Released { session, .. } => {
                     taken.get(*session as usize) == Some(&true)
                 }

@@ -5,13 +5,13 @@ use std::io;
 use std::sync::{Arc, LazyLock};
 
 use alibi_base::Hash;
-use alibi_records::receipts::{Body, Context};
+use alibi_records::receipts::{Body, Context, Session};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::index::{Index, Taken};
 use super::parts::Dictionary;
-use super::{Dictionaries, READS_AT_ONCE, Records, Segment, Source, TILE_LEAVES, tree};
+use super::{Cover, Dictionaries, READS_AT_ONCE, Records, Segment, Source, TILE_LEAVES, tree};
 use crate::Filter;
 use crate::calls::Stored;
 
@@ -28,6 +28,8 @@ pub static THREADS: LazyLock<ThreadPool> = LazyLock::new(|| {
 pub struct Search<'a> {
     pub records: Records<'a>,
     contexts: Contexts,
+    /// It finds nothing that this has pruned.
+    pub cover: Option<Cover>,
 }
 
 enum Contexts {
@@ -53,14 +55,29 @@ impl<'a> Search<'a> {
             }
             false => Contexts::Whole(dictionaries.get(files, segment)?),
         };
-        Ok(Self { records: Records::new(files, segment), contexts })
+        Ok(Self { records: Records::new(files, segment), contexts, cover: None })
+    }
+
+    #[must_use]
+    pub fn under(self, cover: Option<Cover>) -> Self {
+        Self { cover, ..self }
     }
 
     pub fn taken(&self, filter: &Filter) -> io::Result<Taken> {
+        self.taken_if(filter, |session| self.cover.as_ref().is_none_or(|cover| !cover.is_pruned(session)))
+    }
+
+    /// Whether any record that the filter takes is pruned.
+    pub fn hides_any(&self, filter: &Filter) -> io::Result<bool> {
+        let Some(cover) = &self.cover else { return Ok(false) };
+        Ok(!self.taken_if(filter, |session| cover.is_pruned(session))?.tiles.is_empty())
+    }
+
+    fn taken_if(&self, filter: &Filter, is_chosen: impl Fn(&Session) -> bool) -> io::Result<Taken> {
         match &self.contexts {
-            Contexts::Indexed(index) => index.taken(filter),
+            Contexts::Indexed(index) => index.taken(filter, is_chosen),
             Contexts::Whole(dictionary) => {
-                let (contexts, all) = (dictionary.taken(filter), self.records.segment.leaves.clone());
+                let (contexts, all) = (dictionary.taken(filter, is_chosen), self.records.segment.leaves.clone());
                 let tiles = contexts.contains(&true).then(|| all.step_by(TILE_LEAVES as usize).collect());
                 Ok(Taken { contexts, tiles: tiles.unwrap_or_default() })
             }

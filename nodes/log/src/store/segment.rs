@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use alibi_base::PublicKey;
+use alibi_directory::retention::Place;
 use alibi_records::receipts::Day;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,7 @@ impl Limits {
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
 pub struct Segment {
     /// The leaves that are records. Padding follows them, up to the next segment.
     pub leaves: Range<u64>,
@@ -42,6 +44,74 @@ pub struct Segment {
     pub indexed: bool,
     /// Who had it deleted, and when.
     pub pruned: Option<Box<(PublicKey, Day)>>,
+    pub stamp: Stamp,
+    /// The leaf at which it was written, if it was adopted under others.
+    pub origin: Option<u64>,
+}
+
+/// What a prune goes by, beside a segment's day. It never changes. Releases up to 0.8 gave none, which counts as 0.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// When it began, in milliseconds since 1970, or the shard's last cut if that is later.
+    pub time: u64,
+    /// The latest day that the shard had filed under by then.
+    pub noted: Day,
+}
+
+/// A segment of a release up to 0.8 keeps its bytes, and so does the name of its object.
+#[derive(Serialize, Deserialize)]
+struct Stored(Range<u64>, Day, [u64; 5], Form, u64, bool, Option<Box<(PublicKey, Day)>>);
+
+#[derive(Serialize, Deserialize)]
+enum Form {
+    ByRow,
+    ByNumber,
+    Lacking,
+    SavedAgain,
+    Stamped(Naming, Stamp, Option<u64>),
+}
+
+impl From<Segment> for Stored {
+    fn from(it: Segment) -> Self {
+        let form = match it.naming {
+            naming if (it.stamp, it.origin) != Default::default() => Form::Stamped(naming, it.stamp, it.origin),
+            Naming::ByRow => Form::ByRow,
+            Naming::ByNumber => Form::ByNumber,
+            Naming::Lacking => Form::Lacking,
+            Naming::SavedAgain => Form::SavedAgain,
+        };
+        let sizes = [it.receipts, it.runs_bytes, it.parts_bytes, it.heads_bytes, it.anchors_bytes];
+        Self(it.leaves, it.day, sizes, form, it.index_bytes, it.indexed, it.pruned)
+    }
+}
+
+impl From<Stored> for Segment {
+    fn from(Stored(leaves, day, sizes, form, index_bytes, indexed, pruned): Stored) -> Self {
+        let [receipts, runs_bytes, parts_bytes, heads_bytes, anchors_bytes] = sizes;
+        let unstamped = |naming| (naming, Stamp::default(), None);
+        let (naming, stamp, origin) = match form {
+            Form::ByRow => unstamped(Naming::ByRow),
+            Form::ByNumber => unstamped(Naming::ByNumber),
+            Form::Lacking => unstamped(Naming::Lacking),
+            Form::SavedAgain => unstamped(Naming::SavedAgain),
+            Form::Stamped(naming, stamp, origin) => (naming, stamp, origin),
+        };
+        Self {
+            leaves,
+            day,
+            receipts,
+            runs_bytes,
+            parts_bytes,
+            heads_bytes,
+            anchors_bytes,
+            naming,
+            index_bytes,
+            indexed,
+            pruned,
+            stamp,
+            origin,
+        }
+    }
 }
 
 /// How a segment's claims name their snapshots.
@@ -54,7 +124,7 @@ pub enum Naming {
     ByNumber,
     /// The same, and they have yet to be copied from the directory.
     Lacking,
-    /// By their row, in a segment that a restore took from another history. Its day is right, although later days precede it.
+    /// By their row, in a segment that a restore by release 0.8 took from another history.
     SavedAgain,
 }
 
@@ -65,6 +135,9 @@ impl Naming {
 }
 
 impl Segment {
+    /// The last is the index.
+    pub const FILES: usize = 6;
+
     pub fn new(start: u64, day: Day) -> Self {
         Self { leaves: start..start, day, ..Self::default() }
     }
@@ -94,7 +167,7 @@ impl Segment {
     }
 
     /// Each with its length.
-    pub fn files(&self) -> [(String, u64); 6] {
+    pub fn files(&self) -> [(String, u64); Self::FILES] {
         [
             (self.runs_file(), self.runs_bytes),
             (self.tiles_file(), self.tiles_bytes()),
@@ -103,6 +176,25 @@ impl Segment {
             (self.anchors_file(), self.anchors_bytes),
             (self.index_file(), self.index_bytes),
         ]
+    }
+
+    pub fn records(&self) -> u64 {
+        self.leaves.end - self.leaves.start
+    }
+
+    pub fn place(&self) -> Place {
+        let start = self.origin.unwrap_or(self.leaves.start);
+        Place { day: self.day, start, end: start + self.records() }
+    }
+
+    #[must_use]
+    pub fn moved_to(&self, start: u64) -> Self {
+        Self { leaves: start..start + self.records(), origin: Some(self.place().start), ..self.clone() }
+    }
+
+    #[must_use]
+    pub fn unindexed(self) -> Self {
+        Self { index_bytes: 0, indexed: false, ..self }
     }
 
     /// Where the next segment starts.

@@ -1,4 +1,4 @@
-//! What is known not to have been in a pruned segment: whatever was held when it was deleted.
+//! What is known not to have been in a pruned segment: whatever was kept when it was deleted.
 
 use std::collections::BTreeSet;
 
@@ -6,6 +6,7 @@ use alibi_records::receipts::Day;
 use serde::{Deserialize, Serialize};
 
 use super::Segment;
+use super::cover::includes;
 use crate::Filter;
 
 /// Each set of holds under which some segments were pruned, with those segments' first leaves.
@@ -21,28 +22,15 @@ impl Spared {
         }
     }
 
-    pub fn has_noted(&self, segment: &Segment) -> bool {
-        self.0.iter().any(|(_, pruned)| pruned.contains(&segment.leaves.start))
+    /// The holds that were noted of it.
+    pub fn of(&self, segment: &Segment) -> &[Filter] {
+        self.0.iter().find(|(_, pruned)| pruned.contains(&segment.leaves.start)).map_or(&[], |(holds, _)| holds)
     }
 
-    /// Whether the segment was pruned, and is sure to have had nothing that the filter takes.
+    /// Whether the segment was deleted, and is sure to have had nothing that the filter takes.
     pub fn had_none(&self, segment: &Segment, filter: &Filter) -> bool {
-        let is_of_it = |(_, pruned): &&(_, BTreeSet<u64>)| pruned.contains(&segment.leaves.start);
-        let Some((holds, _)) = segment.pruned.as_ref().and_then(|_| self.0.iter().find(is_of_it)) else { return false };
-        let holds = holds.iter().filter(|hold| hold.sessions.is_none() && with_eve(hold).takes_day(segment.day));
-        let holds = Vec::from_iter(holds.map(|hold| (hold, hold.caseless_matcher())));
-        // A filter or hold that names no story, or no reporter, is about them all.
-        let stories: Vec<_> =
-            filter.stories.as_ref().map_or(vec![None], |all| all.iter().map(|it| Some(&**it)).collect());
-        let clients: Vec<_> = filter.clients.as_ref().map_or(vec![None], |all| all.iter().map(Some).collect());
-        let has = |hold: &Filter, client: &Option<_>| {
-            hold.clients.as_ref().is_none_or(|held| client.is_some_and(|client| held.contains(client)))
-        };
-        let of_all_clients = Vec::from_iter(holds.iter().filter(|(hold, _)| clients.iter().all(|it| has(hold, it))));
-        let of_all_stories =
-            Vec::from_iter(holds.iter().filter(|(_, hold)| stories.iter().all(|it| hold.takes_story(*it))));
-        stories.iter().all(|story| of_all_clients.iter().any(|(_, hold)| hold.takes_story(*story)))
-            || clients.iter().all(|client| of_all_stories.iter().any(|(hold, _)| has(hold, client)))
+        let holds = || self.of(segment).iter().filter(|hold| with_eve(hold).takes_day(segment.day));
+        segment.pruned.is_some() && includes(&Vec::from_iter(holds()), filter)
     }
 }
 

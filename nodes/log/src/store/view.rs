@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use alibi_base::Hash;
+use alibi_directory::retention::Ledger;
 use alibi_records::footing::Located;
 use alibi_records::merkle;
 use alibi_records::receipts::tree::Nodes;
@@ -21,10 +22,11 @@ use super::index::Taken;
 use super::search::{Search, THREADS};
 use super::snapshots::Gathered;
 use super::{
-    Ahead, Archive, Dictionaries, Naming, Segment, Source, Spared, TILE_LEAVES, TILE_LEVEL, needed_snapshots, tree,
+    Ahead, Archive, Cover, Dictionaries, Naming, Segment, Source, Spared, TILE_LEAVES, TILE_LEVEL, needed_snapshots,
+    tree,
 };
-use crate::Filter;
 use crate::calls::{Cursor, Page, Stored};
+use crate::{Filter, Pruned};
 
 /// A page ends after the tile with which it may take this many bytes; usually it then takes half. Pages are large
 /// because an auditor checks one client's signatures together, and busy logs have tens of thousands of clients.
@@ -49,6 +51,12 @@ pub enum ReadError {
     OutOfRange,
 }
 
+impl From<ReadError> for io::Error {
+    fn from(why: ReadError) -> Self {
+        if let ReadError::Io(why) = why { why } else { Self::other(why) }
+    }
+}
+
 /// The leaf hashes of some tiles, by each one's first leaf.
 type TileHashes = HashMap<u64, Vec<Hash>>;
 
@@ -59,18 +67,50 @@ pub struct View {
     segments: Vec<Segment>,
     spared: Arc<Spared>,
     dictionaries: Arc<Dictionaries>,
+    /// It hides what this has pruned of the shard with that number.
+    ledger: (Ledger, u16),
     /// The stories that its reader may read.
     pub given: Filter,
 }
 
 impl View {
     pub fn new(files: Source, segments: Vec<Segment>, spared: Arc<Spared>, dictionaries: Arc<Dictionaries>) -> Self {
-        Self { files, ahead: Arc::default(), segments, spared, dictionaries, given: Filter::default() }
+        Self {
+            files,
+            ahead: Arc::default(),
+            segments,
+            spared,
+            dictionaries,
+            ledger: Default::default(),
+            given: Filter::default(),
+        }
     }
 
     /// Lets it read what was dropped.
     pub fn with_archive(self, archive: Option<Arc<Archive>>, ahead: Arc<Ahead>) -> Self {
         Self { files: Source { archive, ..self.files }, ahead, ..self }
+    }
+
+    #[must_use]
+    pub fn under(self, ledger: Ledger, shard: u16) -> Self {
+        Self { ledger: (ledger, shard), ..self }
+    }
+
+    pub fn source(&self) -> &Source {
+        &self.files
+    }
+
+    pub fn segments(&self) -> &[Segment] {
+        &self.segments
+    }
+
+    fn cover(&self, segment: &Segment) -> Option<Cover> {
+        Cover::of(&self.ledger.0, self.ledger.1, segment)
+    }
+
+    /// Whether it was deleted, or is about to be. Its object may be gone.
+    fn is_gone(&self, segment: &Segment) -> bool {
+        segment.pruned.is_some() || self.cover(segment).is_some_and(|cover| cover.is_total())
     }
 
     fn fetch_ahead(&self, in_hand: &Segment, filter: &Filter) {
@@ -87,8 +127,13 @@ impl View {
         self.segments.get(self.segments.partition_point(|segment| segment.end() <= leaf)).ok_or(ReadError::OutOfRange)
     }
 
-    /// The next page in the tree of `size` leaves. A pruned segment that may have had some is an error.
-    pub fn page(&mut self, filter: &Filter, size: u64, mut cursor: Cursor) -> Result<Page, ReadError> {
+    /// The next page in the tree of `size` leaves, with the record of a prune if that may have taken some of its segment.
+    pub fn page(
+        &mut self,
+        filter: &Filter,
+        size: u64,
+        mut cursor: Cursor,
+    ) -> Result<(Page, Option<Pruned>), ReadError> {
         if !cursor.leaf.is_multiple_of(TILE_LEAVES) {
             return Err(ReadError::OutOfRange);
         }
@@ -98,6 +143,20 @@ impl View {
             cursor.leaf = cursor.leaf.max(segment.leaves.start);
             if filter.takes_day(segment.day) && !self.spared.had_none(segment, filter) {
                 searched += 1;
+                let next = Cursor { leaf: segment.end(), contexts_from: 0 };
+                let pruned = match self.cover(segment).filter(|cover| !cover.keeps_all_of(filter)) {
+                    Some(cover) if segment.pruned.is_none() => {
+                        // Nobody has counted those that a hold has kept.
+                        let receipts = if cover.is_total() { segment.receipts } else { 0 };
+                        Segment { pruned: Some(cover.ordered.into()), receipts, ..segment.clone() }
+                            .pruning(self.ledger.1)
+                    }
+                    _ => segment.pruning(self.ledger.1),
+                };
+                if self.is_gone(segment) {
+                    return Ok((Page { next, namesakes, ..Page::default() }, pruned));
+                }
+                let pruned = pruned.filter(|_| cursor.leaf == segment.leaves.start);
                 if cursor.leaf == segment.leaves.start {
                     self.fetch_ahead(segment, filter);
                     namesakes.extend(self.search(segment)?.namesakes(filter, &self.given)?);
@@ -112,12 +171,15 @@ impl View {
                             other => other,
                         })?;
                     }
-                    return Ok(Page { namesakes, ..page });
+                    return Ok((Page { namesakes, ..page }, pruned));
+                }
+                if pruned.is_some() {
+                    return Ok((Page { next, namesakes, ..Page::default() }, pruned));
                 }
             }
             cursor = Cursor { leaf: segment.end(), contexts_from: 0 };
         }
-        Ok(Page { next: cursor, namesakes, ..Page::default() })
+        Ok((Page { next: cursor, namesakes, ..Page::default() }, None))
     }
 
     /// Hands over the records of these sessions in the segment that has this leaf. It uses no thread but its caller's.
@@ -128,8 +190,7 @@ impl View {
         sessions: BTreeSet<SessionId>,
         mut take: impl FnMut(SessionId, &Context, &Stored),
     ) -> Result<(Day, BTreeSet<KeyStart>), ReadError> {
-        let search = self.search(self.segment_of(leaf)?)?;
-        let Taken { contexts, tiles } = search.taken(&Filter { sessions: Some(sessions), ..Filter::default() })?;
+        let (search, Taken { contexts, tiles }) = self.search_for(leaf, sessions)?;
         let taken = (0..).zip(contexts).filter(|(_, taken)| *taken).map(|(number, _)| number);
         let (taken, mut owners) = (BTreeSet::from_iter(taken), HashMap::default());
         let (mut passed, mut gathered) = (foldhash::HashSet::default(), Gathered::default());
@@ -163,7 +224,7 @@ impl View {
         mut take: impl FnMut(&Context, Day, &Stored),
     ) -> Result<u64, ReadError> {
         let segment = self.segment_of(leaves.start)?;
-        if segment.pruned.is_some() || !filter.takes_day(segment.day) {
+        if self.is_gone(segment) || !filter.takes_day(segment.day) {
             return Ok(segment.end());
         }
         self.fetch_ahead(segment, filter);
@@ -184,8 +245,7 @@ impl View {
 
     /// The last record without claims that these sessions have in the segment with this leaf, and in the tree of `size` leaves.
     pub fn locate(&self, leaf: u64, sessions: BTreeSet<SessionId>, size: u64) -> Result<Option<Located>, ReadError> {
-        let search = self.search(self.segment_of(leaf)?)?;
-        let Taken { contexts, tiles } = search.taken(&Filter { sessions: Some(sessions), ..Filter::default() })?;
+        let (search, Taken { contexts, tiles }) = self.search_for(leaf, sessions)?;
         for first in tiles.into_iter().rev().filter(|first| *first < size) {
             let mut found = search.look(&[first], &contexts, size)?.into_iter().flat_map(|tile| tile.found);
             if let Some((index, stored)) = found.rfind(|(_, stored)| stored.body.claims().is_empty()) {
@@ -294,7 +354,7 @@ impl View {
         if first < segment.leaves.start {
             return Ok(vec![tree::padding(); TILE_LEAVES as usize]);
         }
-        let search = self.search(segment)?;
+        let search = self.search_all(segment)?;
         Ok(search.hashes(&search.records.read_as_stored(first, 1)?)?)
     }
 
@@ -308,7 +368,31 @@ impl View {
         WithKept(self, kept).consistency(old, new)
     }
 
+    /// A search for these sessions in the segment with this leaf. It fails if any of their records there is pruned.
+    fn search_for(&self, leaf: u64, sessions: BTreeSet<SessionId>) -> Result<(Search<'_>, Taken), ReadError> {
+        let (segment, filter) = (self.segment_of(leaf)?, Filter { sessions: Some(sessions), ..Filter::default() });
+        let search = self.search(segment)?;
+        if search.hides_any(&filter)? {
+            return Err(ReadError::Pruned(Segment {
+                pruned: search.cover.map(|it| it.ordered.into()),
+                ..segment.clone()
+            }));
+        }
+        let taken = search.taken(&filter)?;
+        Ok((search, taken))
+    }
+
     fn search<'a>(&'a self, segment: &'a Segment) -> Result<Search<'a>, ReadError> {
+        match self.cover(segment) {
+            Some(cover) if cover.is_total() && segment.pruned.is_none() => {
+                Err(ReadError::Pruned(Segment { pruned: Some(cover.ordered.into()), ..segment.clone() }))
+            }
+            cover => Ok(self.search_all(segment)?.under(cover)),
+        }
+    }
+
+    /// It hides nothing, so it is only for hashes.
+    fn search_all<'a>(&'a self, segment: &'a Segment) -> Result<Search<'a>, ReadError> {
         if segment.pruned.is_some() {
             return Err(ReadError::Pruned(segment.clone()));
         }

@@ -123,7 +123,7 @@ serve! {
         with(|kernel| {
             kernel.stop_polling(descriptor);
             if change != libc::EPOLL_CTL_DEL {
-                kernel.polled.insert(descriptor, (kernel.process(), (*event).u64));
+                kernel.polled.insert(descriptor, (kernel.original(set), (*event).u64));
                 kernel.announce(descriptor);
             }
         });
@@ -131,18 +131,27 @@ serve! {
     }
 
     fn epoll_wait[real](set: c_int, events: *mut libc::epoll_event, most: c_int, timeout_ms: c_int) -> c_int {
-        let process = with(|kernel| kernel.process());
-        if with(|kernel| kernel.processes[process.0].news.is_empty()) {
-            block(Awaited::Poll(process), timeout_ms.try_into().ok().map(Duration::from_millis));
+        let set = with(|kernel| kernel.original(set));
+        if with(|kernel| kernel.news.get(&set).is_none_or(Vec::is_empty)) {
+            block(Awaited::Poll(set), timeout_ms.try_into().ok().map(Duration::from_millis));
         }
         with(|kernel| {
-            let news = &mut kernel.processes[process.0].news;
+            let news = kernel.news.entry(set).or_default();
             let count = news.len().min(most as usize);
             for (place, token) in news.drain(..count).enumerate() {
                 events.add(place).write(libc::epoll_event { events: (libc::EPOLLIN | libc::EPOLLOUT) as u32, u64: token });
             }
             count as c_int
         })
+    }
+
+    // A runtime adds to its set through a copy of that descriptor.
+    fn fcntl[real](descriptor: c_int, command: c_int, argument: usize) -> c_int {
+        let result = real(descriptor, command, argument);
+        if command == libc::F_DUPFD_CLOEXEC && result >= 0 {
+            with(|kernel| kernel.originals.insert(result, kernel.original(descriptor)));
+        }
+        result
     }
 
     // The programs wait in this way for one socket.
@@ -165,6 +174,8 @@ serve! {
     fn close[real](descriptor: c_int) -> c_int {
         with(|kernel| {
             kernel.stop_polling(descriptor);
+            kernel.originals.remove(&descriptor);
+            kernel.news.remove(&descriptor);
             kernel.network.close(descriptor);
         });
         real(descriptor)

@@ -51,8 +51,12 @@ pub struct Kernel {
     waiting: BTreeSet<(Awaited, usize)>,
     due: BTreeMap<Moment, Event>,
     events_made: u64,
-    /// The process that polls each descriptor, and its token for it.
-    polled: BTreeMap<RawFd, (Pid, u64)>,
+    /// The set in which each descriptor is polled, and its token there. Each runtime has a set.
+    polled: BTreeMap<RawFd, (RawFd, u64)>,
+    /// By set, the tokens that have news.
+    news: BTreeMap<RawFd, Vec<u64>>,
+    /// The descriptor of which each is a copy.
+    originals: BTreeMap<RawFd, RawFd>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,8 +76,7 @@ enum Awaited {
     Futex(usize),
     Exit(libc::pthread_t),
     Packet(RawFd),
-    /// A process has one runtime, and so one set of polled descriptors.
-    Poll(Pid),
+    Poll(RawFd),
 }
 
 struct Thread {
@@ -89,8 +92,6 @@ struct Process {
     host: Ipv4Addr,
     /// While it is paused or dead, its threads that would be ready.
     held: Option<Vec<usize>>,
-    /// The tokens of its descriptors that have news.
-    news: Vec<u64>,
 }
 
 #[derive(Default)]
@@ -127,6 +128,8 @@ pub fn boot(seed: u64, host: Ipv4Addr, began: Duration) {
         due: BTreeMap::new(),
         events_made: 0,
         polled: BTreeMap::new(),
+        news: BTreeMap::new(),
+        originals: BTreeMap::new(),
     };
     let first = kernel.add_process(host);
     let thread = kernel.add_thread(first);
@@ -215,7 +218,7 @@ impl Kernel {
     }
 
     fn add_process(&mut self, host: Ipv4Addr) -> Pid {
-        self.processes.push(Process { host, held: None, news: Vec::new() });
+        self.processes.push(Process { host, held: None });
         Pid(self.processes.len() - 1)
     }
 
@@ -260,18 +263,22 @@ impl Kernel {
     /// Tells whoever waits for a descriptor. Returns whether a runtime polls it.
     fn announce(&mut self, descriptor: RawFd) -> bool {
         self.wake(Awaited::Packet(descriptor), usize::MAX);
-        let Some(&(process, token)) = self.polled.get(&descriptor) else { return false };
-        let news = &mut self.processes[process.0].news;
+        let Some(&(set, token)) = self.polled.get(&descriptor) else { return false };
+        let news = self.news.entry(set).or_default();
         if !news.contains(&token) {
             news.push(token);
         }
-        self.wake(Awaited::Poll(process), 1);
+        self.wake(Awaited::Poll(set), 1);
         true
     }
 
+    fn original(&self, descriptor: RawFd) -> RawFd {
+        self.originals.get(&descriptor).copied().unwrap_or(descriptor)
+    }
+
     fn stop_polling(&mut self, descriptor: RawFd) {
-        if let Some((process, token)) = self.polled.remove(&descriptor) {
-            self.processes[process.0].news.retain(|other| *other != token);
+        if let Some((set, token)) = self.polled.remove(&descriptor) {
+            self.news.entry(set).or_default().retain(|other| *other != token);
         }
     }
 

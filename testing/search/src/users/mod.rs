@@ -2,6 +2,7 @@
 
 mod directory;
 mod log;
+mod steward;
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
@@ -13,10 +14,11 @@ use alibi_records::Network;
 use alibi_records::roster::{self, Member};
 use alibi_rpc::Node;
 use rand::prelude::*;
+pub use steward::Prune;
 
 use crate::hosts::{OPERATOR_FOLDER, Role};
 use crate::kernel;
-use crate::record::{RECORD, count};
+use crate::record::{RECORD, count, is_keeping};
 
 const CALL_TIME: Duration = Duration::from_secs(2);
 
@@ -47,6 +49,9 @@ pub async fn start() -> anyhow::Result<Vec<Ipv4Addr>> {
     employ(&mut hosts, log::Monitor::new);
     employ(&mut hosts, directory::Clerk::default);
     employ(&mut hosts, directory::Volunteer::new);
+    if is_keeping() {
+        employ(&mut hosts, steward::Steward::default);
+    }
     Ok(hosts)
 }
 

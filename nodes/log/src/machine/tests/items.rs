@@ -17,7 +17,7 @@ fn attempt(log: &mut Log, client: u8, item: ItemTag, day: u16) {
     let count = Run { body: Body::Close { count: 1 }, ..claim.clone() };
     log.apply(append(log, Day(day), &[(context.clone(), claim)])).unwrap();
     let append = Append { day: Day(day + 1), contexts: vec![context], runs: vec![(count, Default::default())] };
-    log.apply(Command::Append(append, Snapshots::default())).unwrap();
+    log.apply(Command::Append(append, Snapshots::default(), 1)).unwrap();
 }
 
 fn attempts(log: &Log, client: u8, item: ItemTag) -> Attempts {

@@ -1,6 +1,7 @@
 //! Which days a shard records as lost, whatever its dates were and whichever copy it is restored from.
 
 use super::*;
+use crate::keeping::has;
 
 /// A shard, with the commands from which a copy of any earlier moment can be made.
 struct Shard {
@@ -37,9 +38,13 @@ impl Shard {
         self.apply(append(&self.log, day, &[(context.clone(), run(&context, rng))]));
     }
 
-    /// Restores it in the place of a shard whose head had these spans.
-    fn restore(&mut self, spans: &[Span], today: u16) {
-        self.commands.extend(carry_out(&mut self.log, None, &Orders::default(), 0, spans.into()).unwrap());
+    /// Restores it in the place of that shard.
+    fn restore(&mut self, lost: &Self, today: u16) {
+        let restored = Restored { head: Some(lost.log.own_head()), awaits_archive: false, keys: Vec::new() };
+        self.apply(Command::Restored(restored.into()));
+        let (mut view, mut lacking) = (self.log.view(Arc::default()), self.log.resuming().unwrap().lacking.clone());
+        lacking.retain(|span| !has(&mut view, span));
+        self.apply(Command::Resume(lacking));
         self.apply(Command::Date(Day(today)));
     }
 
@@ -58,7 +63,7 @@ impl Shard {
 async fn a_head_shows_each_misdated_day_that_was_lost_and_no_day_between() {
     let shard = Shard::with_days([99, 100, 465, 7, 100]).await;
     let mut old = shard.after(2).await;
-    old.restore(&shard.log.spans(), 100);
+    old.restore(&shard, 100);
     assert_eq!(old.failing(), [7, 100, 465]);
 }
 
@@ -66,12 +71,12 @@ async fn a_head_shows_each_misdated_day_that_was_lost_and_no_day_between() {
 async fn a_second_restore_from_one_backup_accounts_for_what_was_saved_since_the_first() {
     let (shard, mut rng) = (Shard::with_days([1, 6]).await, StdRng::seed_from_u64(1));
     let mut first = shard.after(2).await;
-    first.restore(&shard.log.spans(), 8);
+    first.restore(&shard, 8);
     first.save(Day(8), &mut rng);
     // The last two take effect under wrong dates.
     for (day, failing) in [(8, vec![6, 7, 8]), (6, vec![6, 8]), (90, Vec::from_iter(6..=90))] {
         let mut second = shard.after(2).await;
-        second.restore(&first.log.spans(), day);
+        second.restore(&first, day);
         assert_eq!(second.failing(), failing);
     }
 }
@@ -80,9 +85,9 @@ async fn a_second_restore_from_one_backup_accounts_for_what_was_saved_since_the_
 async fn a_newer_copy_brings_back_the_days_that_an_older_one_had_lost() {
     let shard = Shard::with_days(1..=9).await;
     let (mut older, mut newer) = (shard.after(2).await, shard.after(9).await);
-    older.restore(&shard.log.spans(), 10);
-    newer.restore(&older.log.spans(), 10);
-    assert_eq!((older.failing(), newer.failing()), (Vec::from_iter(2..=10), vec![9, 10]));
+    older.restore(&shard, 10);
+    newer.restore(&older, 10);
+    assert_eq!((older.failing(), newer.failing()), (Vec::from_iter(2..=10), vec![]));
 }
 
 #[tokio::test]
@@ -107,7 +112,7 @@ async fn a_head_stays_small_and_is_exact_for_its_last_days() {
     assert!(codec::encode(&spans).len() < 2000);
     for (kept, may_fail) in [(940, 940), (500, 440)] {
         let mut old = shard.after(kept).await;
-        old.restore(&spans, 1000);
+        old.restore(&shard, 1000);
         let failing = old.failing();
         assert!(failing.ends_with(&Vec::from_iter(kept as u16..=1000)) && failing[0] >= may_fail, "{failing:?}");
     }
@@ -126,7 +131,7 @@ async fn known_issue_a_shard_that_goes_back_more_than_64_days_fails_no_sound_day
     let shard = Shard::with_days(1..=200).await;
     for kept in [130, 100, 99] {
         let mut old = shard.after(kept).await;
-        old.restore(&shard.log.spans(), 200);
+        old.restore(&shard, 200);
         assert_eq!(old.failing().first(), Some(&(kept as u16)), "a known issue");
     }
 }
@@ -135,7 +140,7 @@ async fn known_issue_a_shard_that_goes_back_more_than_64_days_fails_no_sound_day
 async fn a_copy_that_is_over_64_days_old_fails_an_earlier_day_that_was_filed_under_again() {
     let shard = Shard::with_days((1..=97).chain(96..=200)).await;
     let mut old = shard.after(97).await;
-    old.restore(&shard.log.spans(), 200);
+    old.restore(&shard, 200);
     assert_eq!(old.failing(), Vec::from_iter(96..=200));
 }
 
@@ -163,8 +168,7 @@ async fn the_losses_that_release_0_6_recorded_stay() {
     [codec::encode(&lost), codec::encode(&roll)].iter().for_each(|it| shard.apply(codec::decode(it).unwrap()));
     assert_eq!(shard.failing(), [4, 6, 7]);
 
-    let saved = shard.log.state.encode();
-    let fourth = [&[4], &saved[1..], &codec::encode(&Some(Day(9)))].concat();
+    let fourth = codec::encode(&(4_u32, &shard.log.state, Some(Day(9))));
     assert_eq!(State::decode(&fourth).unwrap(), shard.log.state);
 }
 
@@ -181,9 +185,8 @@ async fn every_day_that_lost_a_record_fails_after_any_run_of_wrong_dates_and_res
                 disks.push(shard.commands.clone());
             }
             saved.extend(shard.records());
-            let spans = shard.log.spans();
-            shard = Shard::of(disks.choose(&mut rng).unwrap()).await;
-            shard.restore(&spans, if rng.random_bool(0.4) { rng.random_range(0..2000) } else { today });
+            let lost = std::mem::replace(&mut shard, Shard::of(disks.choose(&mut rng).unwrap()).await);
+            shard.restore(&lost, if rng.random_bool(0.4) { rng.random_range(0..2000) } else { today });
             let failing = shard.failing();
             let missed = saved.difference(&shard.records()).find(|(day, _)| !failing.contains(&day.0)).copied();
             assert_eq!(missed, None, "seed {seed}");

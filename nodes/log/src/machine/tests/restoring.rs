@@ -1,16 +1,18 @@
-//! Restores from folders whose logs end with orders that may never have been committed.
+//! Restores from folders of release 0.8, whose logs end with orders that may never have been committed.
 
 use alibi_base::Peer;
 use alibi_records::witness::{EntryId, Epoch, Held, Register};
 
+use super::world::{World, operator};
 use super::*;
-use crate::{Plan, Restoring};
+use crate::Restoring;
+use crate::released::Orders;
 
 /// The term of a survivor's commands, and the index before the first.
 const START: u64 = 1 << 30;
 
 /// Restores from a survivor that has logged these commands. The witnesses last heard of that entry.
-async fn restored(logged: &[Command], witnessed: EntryId, orders: &Orders) -> (Log, Plan) {
+async fn restored(logged: &[Command], witnessed: EntryId, orders: &Orders) -> Log {
     let folder = tempfile::tempdir().unwrap();
     let [empty, source, data] = ["empty", "source", "data"].map(|name| folder.path().join(name));
     let (replicas, epoch) = ([Peer { key: PublicKey([1; 32]), address: ([192, 0, 2, 1], 1).into() }], Epoch::default());
@@ -20,21 +22,37 @@ async fn restored(logged: &[Command], witnessed: EntryId, orders: &Orders) -> (L
     let head = new_log(SMALL).await.head();
     let last = Register { epoch, voters: replicas.into(), next: Vec::new(), committed: Some(witnessed), head };
     let moved = &Held { epoch: Epoch::after(epoch), before: vec![last], ..Held::default() };
+    let (log_keys, operator_keys, snapshot_keys, directory) = Default::default();
+    let (format, name, witnesses) = (1, "test".into(), None);
     let restoring = Restoring {
-        source: &source,
-        archive: None,
-        home: &alibi_base::Home::new(folder.path()),
-        secret_keys: &[],
+        source: alibi_replica::Source::read(&source).unwrap(),
         shard: 0,
         absent_on: None,
-        has_lost_holds: false,
-        orders,
-        prunes: &Default::default(),
         moved,
+        awaits_archive: false,
+        network: &alibi_records::Network { format, name, operator_keys, snapshot_keys, log_keys, directory, witnesses },
+        log_keys: &[],
+        operator: &operator(),
+        ledger: &Default::default(),
+        released: (orders, &[]),
     };
-    let plan = restoring.plan().await.unwrap();
+    let plan = restoring.plan().unwrap();
     plan.fill(&data, &replicas, 2 * START).await.unwrap();
-    (alibi_replica::replay(&data, &Limits::FORMAT_1).unwrap(), plan)
+    let mut world = World::upgraded(alibi_replica::replay(&data, &Limits::FORMAT_1).unwrap(), Default::default());
+    (world.ledger, world.sees_stores) = (plan.ledger, false.into());
+    crate::keeping::resume(&world).unwrap();
+    world.tend();
+    world.log.into_inner()
+}
+
+/// As release 0.8 logged it.
+fn append(log: &Log, day: Day, runs: &[(Context, Run)]) -> Command {
+    let Command::Append(runs, snapshots, _) = super::append(log, day, runs) else { unreachable!() };
+    Command::ThirdAppend(runs, snapshots)
+}
+
+fn standing(log: &Log) -> BTreeMap<String, Filter> {
+    log.ledger().holds().map(|(_, name, filter)| (name.into(), filter.clone())).collect()
 }
 
 /// The commands that save a receipt on each of two days, and the log that they give.
@@ -63,26 +81,21 @@ async fn a_prune_that_the_folder_lacks_is_carried_out_only_if_it_was_witnessed()
     let (mut logged, log) = two_days().await;
     logged.push(order_to_prune(prunable(&log, Day(2)).remove(0)));
     for (witnessed, is_committed) in endings(logged.len()) {
-        let (log, plan) = restored(&logged, witnessed, &held()).await;
+        let log = restored(&logged, witnessed, &held()).await;
         assert_eq!(days_left(&log), [1, 2][usize::from(is_committed)..], "{witnessed:?}");
-        assert_eq!(plan.doubtful_days.is_empty(), is_committed);
     }
 }
 
 #[tokio::test]
-async fn a_release_that_the_folder_lacks_is_carried_out_only_if_it_was_witnessed() {
+async fn a_release_that_the_folder_lacks_is_carried_out_only_if_it_was_witnessed_and_ends_no_hold_of_the_folders() {
     let change = |version, filter| Command::Hold { name: "case".into(), hold: Hold { version, filter } };
     let logged = [change(1, Some(story(1))), change(2, None)];
     for (witnessed, is_committed) in endings(logged.len()) {
-        for orders in [held(), Orders::default()] {
-            let (log, plan) = restored(&logged, witnessed, &orders).await;
-            assert_eq!(log.holds()["case"].filter.is_none(), is_committed, "{witnessed:?}");
-            assert_eq!(plan.kept_holds.is_empty(), is_committed);
-        }
+        assert_eq!(standing(&restored(&logged, witnessed, &Orders::default()).await).is_empty(), is_committed);
+        assert!(standing(&restored(&logged, witnessed, &held()).await).contains_key("case"));
     }
 }
 
-/// `SEEDS` makes it longer.
 #[tokio::test]
 async fn a_survivor_of_any_moment_is_restored_to_the_live_shards_holds_and_all_its_receipts_of_that_moment() {
     for seed in 0..std::env::var("SEEDS").map_or(3, |seeds| seeds.parse().unwrap()) {
@@ -91,9 +104,8 @@ async fn a_survivor_of_any_moment_is_restored_to_the_live_shards_holds_and_all_i
         for _ in 0..40 {
             day.0 += u16::from(rng.random_bool(0.4));
             let (name, context) = (rng.random_range(0..2).to_string(), context(rng.random_range(0..4), 0));
-            let old = live.holds().remove(&name).unwrap_or(Hold { version: 0, filter: None });
-            let from = rng.random_bool(0.5).then(|| Day(rng.random_range(0..day.0)));
-            let filter = old.filter.is_none().then(|| Filter { from, ..story(rng.random_range(0..4)) });
+            let old = live.legacy(0).orders.holds.remove(&name).unwrap_or(Hold { version: 0, filter: None });
+            let filter = old.filter.is_none().then(|| story(rng.random_range(0..4)));
             let is_placed = filter.is_some();
             let (command, may_fail) = match (rng.random_range(0..4), prunable(&live, day).pop()) {
                 (0, _) => (Command::Hold { name, hold: Hold { version: old.version + 1, filter } }, !is_placed),
@@ -109,24 +121,15 @@ async fn a_survivor_of_any_moment_is_restored_to_the_live_shards_holds_and_all_i
             logged.push(command);
             survivors.extend(rng.random_bool(0.1).then(|| (logged.clone(), live.tree().size)));
         }
-        let (mut orders, witnessed) = (Orders::default(), EntryId { term: START + 1, index: START + 99 });
-        orders.learn(&[Retained { holds: live.holds(), pruned: live.prunings(0), ..Retained::default() }]);
+        let (orders, witnessed) = (live.legacy(0).orders, EntryId { term: START + 1, index: START + 99 });
         for (logged, leaves) in survivors {
             let (log, mut kept) =
-                (restored(&logged, witnessed, &orders).await.0, read(&live, &Filter::default(), live.tree()));
+                (restored(&logged, witnessed, &orders).await, read(&live, &Filter::default(), live.tree()));
             kept.retain(|(leaf, ..)| *leaf < leaves);
-            assert!(log.holds() == live.holds() && read(&log, &Filter::default(), log.tree()) == kept, "seed {seed}");
+            assert!(
+                standing(&log) == live.state.holds && read(&log, &Filter::default(), log.tree()) == kept,
+                "seed {seed}"
+            );
         }
     }
-}
-
-#[tokio::test]
-async fn a_pruning_never_names_receipts_that_were_saved_after_a_restore() {
-    let (mut pruned, mut copy) = (log_of_days(&[(2, 1), (2, 2)]).await, log_of_days(&[(2, 1)]).await);
-    prunable(&pruned, Day(3)).into_iter().for_each(|doomed| drop(pruned.apply(order_to_prune(doomed)).unwrap()));
-    let (orders, context) = (Orders { pruned: pruned.prunings(0), ..held() }, context(1, 0));
-    carry_out(&mut copy, None, &orders, 0, Vec::new()).unwrap();
-    copy.apply(append(&copy, Day(2), &[(context.clone(), run(&context, &mut StdRng::seed_from_u64(0)))])).unwrap();
-    carry_out(&mut copy, None, &orders, 0, Vec::new()).unwrap();
-    assert_eq!(days_left(&copy), [2]);
 }

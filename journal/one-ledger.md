@@ -1,0 +1,24 @@
+# One ledger decides what is pruned, and a restore decides nothing
+
+**The problem.** Release 0.8.0 kept six records of a prune: each shard's deleted segments, the holds noted with them, how far strays were pruned, the lineage of restores, the folder's prunings, and the folder's finished prunes.
+A restore read them all and inferred what the operator had meant for a history that the prune had never seen. Six of its known issues were wrong inferences, each left over from the mend of the one before.
+They had one cause. A pruning named *leaves*, which mean nothing in another history, and a finished prune named *days*, which cannot say whether a segment came before or after it.
+
+**The choice.** A prune is one signed entry, and says what it covers in terms that travel with a segment: its stamp and its day. One function, `Cover`, answers for reads, deletions, adoption and salvage.
+So reading is right as soon as the entry is witnessed, and deleting is only housekeeping that may come late, twice or never.
+
+| Question | Chosen | Passed over, and why |
+|---|---|---|
+| Where the ledger lives | The directory, since every read already asks it for the reader's role. The reply has the ledger's mark, so a read costs no further call. | The shards alone: one that is restored would need the others to learn of a hold. |
+| How a stamp is stored | A new variant of the field that says how a segment names its snapshots. A segment with no stamp keeps its bytes, and so its object keeps its name. | A second type for old segments, which five stored types and three commands would have had to double. |
+| The open segment of a copy | The leader brings the rest of its object to the replicas' files, which only grow. | Sealing it first. The padding then differs from the witnessed tree, so no restore from a backup of a busy shard could be complete. Replacing it by the object: that drops the replicas' copy for one that may be in a single store. |
+| Salvage | The segment is staged in files of its own and copied to its name by one command, since its leaves are not known until then. | Saving its records again, as 0.8.0 did. Nothing then tells a later salvage that the shard has them. |
+| "Does the shard have this?" | Among segments of the same day, stamp and first written leaf, compare the roots of whole tiles, and then one tile's leaves. | A list of adopted hashes. A copy often has only the start of a segment, and the same segment has another hash under another key. |
+| Tombstones | One for each batch of deletions. It names objects, and which keeps they had nothing of. | One with each object's tile hashes, so that a restore could extend over pruned days. It only helps a copy that is older than the pruned days. |
+| A hold's followed sessions | Only those with a record outside its dates, or all of them if a day there is lost or unreadable. | All of them always: a daily prune would add the story's every session to the ledger each day. |
+| What a converted entry keeps | For a segment that 0.8.0 deleted on a day with no loss, nothing. Otherwise what was held then or is now, with no dates. | Only what was held then. Release 0.8.0 had promised to keep a stray that was held later. |
+
+**What it costs.** Holds and prunes now need the directory. Each replica's first save as leader ends a segment. A restored shard reads its later objects through before it serves.
+A held segment's other receipts stay on the disks, hidden, until the hold ends; under 0.8.0 they stayed readable.
+
+**How it was checked.** A seeded model in `machine/tests/keeping.rs` saves, archives, holds, prunes, rolls back, restores with and without the stores, and salvages. After each step, all that can be read must be unpruned, and all that is unpruned must be readable or on a day that is on record as lost. It held for 600 seeds of 40 steps.

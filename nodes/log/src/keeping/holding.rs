@@ -1,0 +1,71 @@
+//! What a shard can say of a hold, or of a prune that is about to be made.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use alibi_directory::retention::Place;
+use alibi_records::receipts::{Day, SessionId};
+
+use crate::Filter;
+use crate::store::{Dictionaries, Naming, Segment, Source, with_eve};
+
+/// The segments that are left from before that day, by the rule for those with no stamp.
+pub fn older(segments: &[Segment], before: Day, today: Day) -> impl Iterator<Item = &Segment> {
+    // A leader whose clock was set back gave new receipts an old day. No segment is older than one before it,
+    // unless that one's day has not even come.
+    let mut newest = Day(0);
+    segments.iter().filter(move |segment| {
+        newest = if segment.day <= today { newest.max(segment.day) } else { newest };
+        let is_out_of_turn = segment.naming == Naming::SavedAgain || segment.origin.is_some();
+        segment.pruned.is_none() && if is_out_of_turn { segment.day } else { segment.day.max(newest) } < before
+    })
+}
+
+/// Those with no stamp that were filed under a day before that one, and are not so old.
+pub fn misdated(segments: &[Segment], before: Day, today: Day) -> BTreeSet<Place> {
+    let unstamped = segments.iter().filter(|it| it.stamp.time == 0 && it.pruned.is_none() && it.day < before);
+    &BTreeSet::from_iter(unstamped.map(Segment::place)) - &older(segments, before, today).map(Segment::place).collect()
+}
+
+/// Those of the holds that take no session of the segment.
+pub fn foreign_to(files: &Source, segment: &Segment, mut holds: Vec<Filter>) -> io::Result<Vec<Filter>> {
+    let dictionary = Dictionaries::default().get(files, segment)?;
+    holds.retain(|hold| {
+        let hold = hold.caseless_matcher();
+        !dictionary.sessions().any(|session| hold.takes_session(session))
+    });
+    Ok(holds)
+}
+
+/// Those of the holds that take no session of any segment. One that cannot be read matters only if any are left.
+pub fn idle(files: &Source, segments: &[Segment], mut holds: Vec<Filter>) -> io::Result<Vec<Filter>> {
+    let mut unread = None;
+    // The newest are on the disk.
+    for segment in segments.iter().rev().filter(|segment| segment.pruned.is_none()) {
+        let is_of_the_day = |hold: &Filter| with_eve(hold).takes_day(segment.day);
+        let of_the_day = Vec::from_iter(holds.iter().filter(|hold| is_of_the_day(hold)).cloned());
+        if of_the_day.is_empty() || unread.is_some() && files.is_away(&segment.runs_file()) {
+            continue;
+        }
+        match foreign_to(files, segment, of_the_day) {
+            Ok(foreign) => holds = holds.into_iter().filter(|hold| !is_of_the_day(hold)).chain(foreign).collect(),
+            Err(why) => unread = Some(why),
+        }
+    }
+    unread.filter(|_| !holds.is_empty()).map_or(Ok(holds), Err)
+}
+
+/// The sessions that a filter takes in any letter case, in those segments that are `chosen` by their days.
+pub fn sessions(
+    files: &Source,
+    segments: &[Segment],
+    filter: &Filter,
+    chosen: impl Fn(Day) -> bool,
+) -> io::Result<BTreeSet<SessionId>> {
+    let (filter, mut sessions) = (filter.caseless_matcher(), BTreeSet::new());
+    for segment in segments.iter().filter(|segment| segment.pruned.is_none() && chosen(segment.day)) {
+        let dictionary = Dictionaries::default().get(files, segment)?;
+        sessions.extend(dictionary.sessions().filter(|it| filter.takes_session(it)).map(|session| session.id()));
+    }
+    Ok(sessions)
+}

@@ -1,0 +1,177 @@
+//! A restored shard's first work: it adopts, in order, the objects that continue its copy towards the witnessed tree.
+//!
+//! Several histories may have left objects at the same leaves, so it looks for the row that leads furthest.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use alibi_base::Hash;
+use alibi_records::receipts::tree::{Frontier, Nodes};
+use anyhow::{Context, ensure};
+
+use super::Lead;
+use super::adopting::{Stray, bring, open, ordering};
+use super::deleting::tombstone_for;
+use crate::days::{Print, Span};
+use crate::machine::{Archival, Command, Log, Resuming, Whence};
+use crate::store::{Cover, Found, Object, Segment, TILE_LEAVES, TILE_LEVEL, View};
+
+/// Histories whose segments keep ending at the same leaves give ever more rows. So many are followed from each leaf.
+const MOST_ROWS: usize = 256;
+/// What is lost stays on record, so one failed read does not decide it.
+const READS: usize = 2;
+
+pub fn resume(lead: &impl Lead) -> anyhow::Result<()> {
+    let Some(resuming) = lead.local(|log| log.resuming().cloned())? else { return Ok(()) };
+    let lacking = || {
+        let mut view = lead.view()?;
+        anyhow::Ok(Vec::from_iter(resuming.lacking.iter().copied().filter(|span| !has(&mut view, span))))
+    };
+    if resuming.awaits_archive && (resuming.filed.is_none() || !lacking()?.is_empty()) {
+        take_back(lead, &resuming)?;
+    }
+    lead.order(Command::Resume(lacking()?), true)?;
+    Ok(())
+}
+
+/// Whether the tree has every record of a span. That may have ended within a segment that went on.
+pub fn has(view: &mut View, span: &Span) -> bool {
+    let size = view.segments().last().map_or(0, Segment::end);
+    let Some(print) = span.tree.filter(|print| (TILE_LEAVES..=size).contains(&print.size)) else { return false };
+    let (first, mut tree) = (print.size - TILE_LEAVES, Frontier::default());
+    let is_in_the_tree = view.segments().last().is_some_and(|last| print.size <= last.leaves.end);
+    if is_in_the_tree && view.root(0..print.size).is_ok_and(|root| print == Print::new(print.size, root)) {
+        return true;
+    }
+    for level in (TILE_LEVEL..u64::BITS).rev().filter(|level| first >> level & 1 == 1) {
+        let Ok(peak) = view.perfect(tree.size(), level) else { return false };
+        tree.push_subtree(level, peak, |_, _| ());
+    }
+    let ends_with = |tile: Hash| {
+        let mut tree = tree.clone();
+        tree.push_subtree(TILE_LEVEL, tile, |_, _| ());
+        print == Print::new(tree.size(), tree.root())
+    };
+    match view.tile(first) {
+        Ok(leaves) => (1..=leaves.len()).any(|count| ends_with(crate::store::tile_root(leaves[..count].into()))),
+        Err(_) => view.perfect(first, TILE_LEVEL).is_ok_and(ends_with),
+    }
+}
+
+fn take_back(lead: &impl Lead, resuming: &Resuming) -> anyhow::Result<()> {
+    let (strays, own) = (read_strays(lead)?, lead.local(|log| log.open_segment().cloned())?);
+    // Each way to end the open segment, with the tree that it gives.
+    let mut starts = vec![(lead.local(|log| log.sealed_after([]))?, None)];
+    let mut joints = BTreeMap::new();
+    for (place, stray) in strays.iter().enumerate() {
+        if let Some(own) = own.as_ref().filter(|own| is_start_of(own, &stray.found.segment))
+            && stray.shared(lead)? == own.records()
+        {
+            let (tile, within) = (own.whole_tiles(), (own.records() % TILE_LEAVES) as usize);
+            let joint = if within == 0 { Vec::new() } else { stray.found.tile(tile)?.split_off(within) };
+            let mut tree = lead.local(|log| log.sealed_after(joint.iter().copied()))?;
+            push(&mut tree, &stray.tiles[own.records().div_ceil(TILE_LEAVES) as usize..]);
+            starts.push((tree, Some(place)));
+            joints.insert(place, joint);
+        }
+    }
+    let row = best_row(&strays, starts, resuming);
+    for &place in &row {
+        let stray = &strays[place];
+        match joints.remove(&place).zip(own.as_ref()) {
+            Some((joint, own)) => {
+                let (staging, files) = (lead.local(Log::next_staging)?, lead.files()?);
+                let mut adoption = stray.adoption(own.records(), Whence::Continued(staging, joint))?;
+                adoption.attempts = &adoption.attempts - &Found { files, segment: own.clone() }.attempts()?;
+                bring(&stray.found, staging, adoption, ordering(lead))?;
+            }
+            None => _ = stray.adopt(lead)?,
+        }
+    }
+    let ledger = lead.local(|log| log.ledger().clone())?;
+    for (_, stray) in strays.iter().enumerate().filter(|(place, _)| !row.contains(place)) {
+        let cover = Cover::of(&ledger, lead.shard(), &stray.found.segment);
+        if cover.map(|cover| tombstone_for(&stray.found, &cover, &ledger)).transpose()?.flatten().is_none() {
+            stray.adopt(lead)?;
+        }
+    }
+    Ok(())
+}
+
+fn is_start_of(own: &Segment, found: &Segment) -> bool {
+    (own.leaves.start, own.naming, own.origin) == (found.leaves.start, found.naming, found.origin)
+        && own.leaves.end < found.leaves.end
+        && own.files().iter().zip(found.files()).all(|((_, own), (_, found))| *own <= found)
+}
+
+/// The objects that go beyond the copy, by their first leaves, and then the one that was saved last first.
+fn read_strays(lead: &impl Lead) -> anyhow::Result<Vec<Stray>> {
+    let archive = lead.archive().context("it was restored, and needs its archive.toml")?;
+    let (all, folder) = (Vec::from_iter(0..archive.stores.len()), lead.key().folder);
+    let stocks = Vec::from_iter(archive.at_each(&all, |store, _| archive.stock(store, folder)).into_iter().flatten());
+    // Whatever the replicas had dropped is in two stores. A folder that is not mounted looks empty.
+    let is_in_use = |store: usize, _: &_| archive.is_in_use(store, folder);
+    ensure!(
+        stocks.len() + 1 >= all.len() && archive.at_each(&all, is_in_use).contains(&true),
+        "it was restored, and cannot see its archive"
+    );
+    if lead.local(|log| log.catalogue().is_none())? {
+        lead.order(Command::Archive(Archival::begin(lead.key())), true)?;
+    }
+    let now =
+        |log: &Log| (log.catalogue().map(|it| it.hashes()), log.archive_keys(), log.files().clone(), log.tree().size);
+    let (known, keys, files, size) = lead.local(now)?;
+    let paths = BTreeSet::from_iter(stocks.iter().flat_map(BTreeMap::keys));
+    let mut strays = Vec::new();
+    for object in paths.into_iter().filter_map(|path| Object::of_path(path)) {
+        let is_new = known.as_ref().is_none_or(|known| !known.contains(&object.hash));
+        if is_new && object.contents.segment().is_some_and(|named| named.leaves.end > size) {
+            let read = |_| open(&files, &archive, &keys, &object).and_then(|it| Stray::read(it, object.hash)).ok();
+            strays.extend((0..READS).find_map(read));
+        }
+    }
+    strays.sort_by_key(|Stray { found: Found { segment, .. }, .. }| {
+        (segment.leaves.start, Reverse((segment.stamp.time, segment.day, segment.leaves.end)))
+    });
+    Ok(strays)
+}
+
+fn push(tree: &mut Frontier, tiles: &[Hash]) {
+    tiles.iter().for_each(|tile| tree.push_subtree(TILE_LEVEL, *tile, |_, _| ()));
+}
+
+/// The places in `strays` of the row that passes the furthest witnessed span. Beyond that, it has the latest objects.
+fn best_row(strays: &[Stray], starts: Vec<(Frontier, Option<usize>)>, resuming: &Resuming) -> Vec<usize> {
+    let passes = |spans: &[Span], tree: &Frontier| {
+        let is_it = |print: Print| print.size == tree.size() && print == Print::new(tree.size(), tree.root());
+        if spans.iter().filter_map(|span| span.tree).any(is_it) { tree.size() } else { 0 }
+    };
+    // The last is tried first. Each has a tree, how far it has passed, how long its row is, and how that ends.
+    let (sealed, continued) = starts.split_at(1);
+    let starts = sealed.iter().chain(continued.iter().rev()).cloned();
+    let mut ends = Vec::from_iter(starts.map(|(tree, last)| (tree, [0; 2], usize::from(last.is_some()), last)));
+    let (mut row, mut best, mut followed) = (Vec::new(), None, BTreeMap::<u64, usize>::new());
+    while let Some((tree, [filed, lost], length, last)) = ends.pop() {
+        row.truncate(length.saturating_sub(1));
+        row.extend(last);
+        let passed = [
+            filed.max(passes(resuming.filed.as_deref().unwrap_or_default(), &tree)),
+            lost.max(passes(&resuming.lacking, &tree)),
+        ];
+        let from = |leaf| strays.partition_point(|it| it.found.segment.leaves.start < leaf);
+        let (next, rows) = (from(tree.size())..from(tree.size() + 1), followed.entry(tree.size()).or_default());
+        *rows += 1;
+        if next.is_empty() || *rows > MOST_ROWS && !passed.contains(&tree.size()) {
+            if best.as_ref().is_none_or(|(best, _)| passed > *best) {
+                best = Some((passed, row.clone()));
+            }
+            continue;
+        }
+        for place in next.rev() {
+            let mut tree = tree.clone();
+            push(&mut tree, &strays[place].tiles);
+            ends.push((tree, passed, length + 1, Some(place)));
+        }
+    }
+    best.map(|(_, row)| row).unwrap_or_default()
+}

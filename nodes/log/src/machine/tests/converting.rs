@@ -1,0 +1,139 @@
+//! What release 0.8 had ordered, by its own commands, becomes entries that hold for every history.
+
+use alibi_records::witness::Epoch;
+
+use super::archiving::Stores;
+use super::world::{World, blank, copy_of, operator};
+use super::*;
+use crate::released::{Finished, FirstOrders, Orders};
+
+/// With a segment for each of these days and clients.
+fn released(log: &mut Log, days: &[(u16, &[u8])]) {
+    for (day, clients) in days {
+        let mut rng = StdRng::seed_from_u64(u64::from(*day) << 8 | u64::from(clients[0]));
+        let runs = Vec::from_iter(clients.iter().map(|it| (context(*it, 0), run(&context(*it, 0), &mut rng))));
+        let Command::Append(runs, snapshots, _) = append(log, Day(*day), &runs) else { unreachable!() };
+        log.apply(Command::ThirdAppend(runs, snapshots)).unwrap();
+        log.seal();
+    }
+}
+
+fn log_of(days: &[(u16, &[u8])]) -> Log {
+    let mut log = blank();
+    released(&mut log, days);
+    log
+}
+
+fn delete_days(log: &mut Log, days: &[u16]) {
+    for doomed in prunable(log, Day(100)).into_iter().filter(|it| days.contains(&it.day.0)) {
+        log.apply(order_to_prune(doomed)).unwrap();
+    }
+}
+
+fn restore_as_released(log: &mut Log) {
+    log.apply(Command::FirstRestored { orders: FirstOrders::default(), today: Day(50) }).unwrap();
+}
+
+fn finished(log: &Log, before: u16, holds: Vec<Filter>) -> Finished {
+    let kept = log.segments().iter().filter(|it| it.pruned.is_none() && it.day.0 < before);
+    let (kept, ordered_by) = (kept.map(|it| (it.day, it.leaves.start)).collect(), operator().public());
+    let (before, last_met) = (Day(before), Some(Day(before - 1)));
+    Finished { shard: 0, epoch: Epoch(1), before, last_met, holds, kept, ordered_by, ordered_on: Day(200) }
+}
+
+fn upgrade(log: Log, stores: Stores, finished: &[Finished]) -> World {
+    let mut world = World::upgraded(log, stores);
+    let legacy = world.log.get_mut().legacy(0);
+    (world.ledger, world.today) = (Orders::default().convert(&[legacy], finished, Day(201), &operator()), 201);
+    world.learn();
+    world.tend();
+    world
+}
+
+#[test]
+fn a_segment_of_release_0_8_keeps_its_bytes() {
+    let segment = log_of(&[(3, &[1])]).segments()[0].clone();
+    let Segment { leaves, day, receipts, runs_bytes, parts_bytes, heads_bytes, anchors_bytes, .. } = segment.clone();
+    let fields =
+        (leaves, day, receipts, runs_bytes, parts_bytes, heads_bytes, anchors_bytes, 0_u32, 0_u64, false, None::<u8>);
+    assert_eq!(codec::encode(&segment), codec::encode(&fields));
+}
+
+#[test]
+fn all_that_the_shard_still_has_stays_and_what_was_deleted_stays_away_from_an_older_copy() {
+    let days: [(u16, &[u8]); 4] = [(1, &[2]), (2, &[1, 2]), (3, &[4]), (9, &[3])];
+    let (mut log, copy) = (log_of(&days), log_of(&days));
+    hold(&mut log, "case", 1, Some(story(1)));
+    delete_days(&mut log, &[1, 3]);
+    hold(&mut log, "later", 1, Some(story(4)));
+    let finished = finished(&log, 5, vec![story(1)]);
+    for finished in [&[finished][..], &[]] {
+        let mut world = upgrade(copy_of(&log), Stores::default(), finished);
+        assert_eq!(world.ledger.holds().count(), 2);
+        for _ in 0..2 {
+            assert_eq!(world.left(), [(2, 1), (2, 2), (9, 3)]);
+            assert_eq!([story(1), story(2), story(4)].map(|it| world.is_whole(&it)), [true, false, false]);
+            world.restore(&copy);
+        }
+        assert_eq!((world.salvage(&copy), world.kept()), (0, vec![2, 9]));
+    }
+}
+
+#[test]
+fn another_historys_segments_of_pruned_days_give_back_only_what_was_held() {
+    let (mut lost, stores) = (log_of(&[(1, &[1, 2]), (2, &[3]), (7, &[2])]), Stores::default());
+    lost.apply(archiving::begin()).unwrap();
+    stores.take_all(&mut lost);
+    for has_finished in [true, false] {
+        let mut log = blank();
+        restore_as_released(&mut log);
+        released(&mut log, &[(1, &[4]), (2, &[4])]);
+        log.apply(archiving::begin()).unwrap();
+        hold(&mut log, "case", 1, Some(story(1)));
+        delete_days(&mut log, &[1, 2]);
+        hold(&mut log, "case", 2, None);
+        let finished = Vec::from_iter(has_finished.then(|| finished(&log, 5, vec![story(1)])));
+
+        let mut unconverted = World::upgraded(copy_of(&log), stores.copied());
+        unconverted.tend();
+        assert_eq!((unconverted.left(), unconverted.stored()), (vec![], vec![1, 2, 7]));
+        let world = upgrade(log, stores.copied(), &finished);
+        assert_eq!((world.left(), world.stored()), (vec![(1, 1), (7, 2)], vec![1, 7]));
+    }
+}
+
+#[test]
+fn no_converted_prune_takes_a_stamped_segment_or_one_from_after_its_own_date() {
+    let mut log = log_of(&[(1, &[1])]);
+    delete_days(&mut log, &[1]);
+    let fast = Finished { last_met: Some(Day(1)), ..finished(&log, 150, Vec::new()) };
+    let later = log_of(&[(1, &[1]), (2, &[2])]);
+    let mut world = upgrade(log, Stores::default(), &[fast]);
+    world.save(1, &[3]);
+    world.salvage(&later);
+    world.tend();
+    assert_eq!(world.left(), [(1, 3), (2, 2)]);
+}
+
+#[test]
+fn a_new_prune_takes_old_segments_but_for_one_that_a_slow_date_had_filed_too_early() {
+    let mut world = upgrade(log_of(&[(1, &[1]), (9, &[2]), (2, &[3])]), Stores::default(), &[]);
+    world.prune(201, 5);
+    assert_eq!(world.left(), [(2, 3), (9, 2)]);
+    world.prune(201, 10);
+    assert!(world.kept().is_empty());
+}
+
+#[test]
+fn the_newest_version_of_each_hold_stands_and_a_tie_keeps_receipts() {
+    let state = |(version, held): (u64, bool)| Hold { version, filter: held.then(Filter::default) };
+    for (folder, shard, stands) in
+        [((2, false), (1, true), 0), ((1, true), (2, false), 0), ((1, true), (1, true), 1), ((3, true), (3, false), 1)]
+    {
+        let (mut log, orders) =
+            (blank(), Orders { holds: [("case".into(), state(folder))].into(), pruned: Vec::new() });
+        hold(&mut log, "case", shard.0, state(shard).filter);
+        let ledger = orders.convert(&[log.legacy(0)], &[], Day(9), &operator());
+        assert!(ledger.holds().count() == stands && ledger.has_converted(0), "{folder:?} {shard:?}");
+    }
+}

@@ -1,0 +1,134 @@
+//! Giving a running shard the segments that it lacks, from a backup or an old disk on the operator's machine.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alibi_base::{Hash, PublicKey};
+use alibi_directory::retention::Ledger;
+use alibi_records::receipts::Day;
+use alibi_records::witness::Held;
+use alibi_replica::{Group, Unavailable};
+use alibi_rpc::{Call, Node};
+use alibi_stores::Store;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
+
+use crate::calls::Reply;
+use crate::keeping::bring;
+use crate::machine::{Adopting, Adoption, Command, Log, Outcome, Staging, Whence};
+use crate::reading::Reading;
+use crate::store::{Archive, Cover, Found, Likeness, Limits, Segment, Source};
+
+const CALL_TIME: Duration = Duration::from_secs(120);
+
+/// From the operator to the leader: how much has the shard of this segment, whose whole tiles have these roots?
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Compare(pub Segment, pub Vec<Hash>);
+
+impl Call for Compare {
+    const NAME: &'static str = "log.compare";
+    const MAX_REQUEST: usize = alibi_replica::MAX_COMMAND;
+    const MAX_REPLY: usize = 1 << 20;
+    type Reply = Reply<(Vec<Likeness>, Staging)>;
+}
+
+/// The same: one step of an adoption. The reply says whether it was carried out.
+#[derive(Serialize, Deserialize)]
+struct Bring(Adopting);
+
+impl Call for Bring {
+    const NAME: &'static str = "log.bring";
+    const MAX_REQUEST: usize = alibi_replica::MAX_COMMAND;
+    type Reply = Result<bool, Unavailable>;
+}
+
+#[derive(Debug, Default)]
+pub struct Salvaged {
+    pub receipts: u64,
+    /// The day of each segment that could not be read.
+    pub unread: BTreeSet<Day>,
+}
+
+pub(crate) fn serve(
+    node: &Node,
+    log: &Arc<Reading>,
+    operator: impl Fn(&PublicKey) -> bool + Clone + Send + Sync + 'static,
+) {
+    let it = log.clone();
+    node.serve(operator.clone(), move |_, Compare(segment, tiles)| {
+        let log = it.clone();
+        async move {
+            let (size, staging) = log.replica.read(|state| (state.tree().size, state.next_staging())).await?;
+            log.with_view(size, move |view| Ok((view.likenesses(&segment, &tiles)?, staging))).await
+        }
+    });
+    let it = log.clone();
+    node.serve(operator, move |_, Bring(adopting)| {
+        let log = it.clone();
+        async move {
+            log.in_service()?;
+            Ok(matches!(log.replica.propose(&Command::Adopt(adopting)).await?, Outcome::Done))
+        }
+    });
+}
+
+/// `archive` is a backup's store. Nothing is brought of which the ledger has pruned every receipt.
+pub async fn salvage(
+    mut source: alibi_replica::Source,
+    archive: Option<&Path>,
+    (number, shard): (u16, Group),
+    ledger: Ledger,
+) -> anyhow::Result<Salvaged> {
+    let store = archive.map(Store::in_folder).transpose()?;
+    // Whatever those would delete is left out by the ledger, if they ever took effect.
+    source.omit::<Log>(&Held::default(), |command, _| matches!(command, Command::Prune { .. }));
+    let runtime = Handle::current();
+    spawn_blocking(move || {
+        let compare = |call| Ok(runtime.block_on(shard.call(&call, CALL_TIME))??);
+        let order = |adopting| Ok(runtime.block_on(shard.call(&Bring(adopting), CALL_TIME))?);
+        let archive = store.map(|store| Archive::new(vec![store]).into());
+        give(&source.replay(&Limits::FORMAT_1)?, archive, (number, &ledger), compare, order)
+    })
+    .await?
+}
+
+pub(crate) fn give(
+    copy: &Log,
+    archive: Option<Arc<Archive>>,
+    (shard, ledger): (u16, &Ledger),
+    compare: impl Fn(Compare) -> anyhow::Result<(Vec<Likeness>, Staging)>,
+    order: impl Fn(Adopting) -> anyhow::Result<bool>,
+) -> anyhow::Result<Salvaged> {
+    let (files, mut salvaged) = (Source { archive: archive.clone(), ..copy.source() }, Salvaged::default());
+    let mut view = copy.view(Arc::default()).with_archive(archive, Arc::default());
+    // What a disk had dropped is in the stores, where the leader finds it.
+    let is_here = |it: &&Segment| it.pruned.is_none() && (files.archive.is_some() || !files.is_away(&it.runs_file()));
+    for segment in copy.segments().iter().filter(is_here) {
+        let found = Found { files: files.clone(), segment: segment.clone() };
+        let mut give_one = || {
+            if Cover::of(ledger, shard, segment).map(|cover| found.is_pruned(&cover)).transpose()? == Some(true) {
+                return Ok(0);
+            }
+            let (likenesses, staging) =
+                compare(Compare(segment.clone(), view.whole_tiles(segment).map_err(io::Error::from)?))?;
+            let shared = found.shared(&likenesses)?;
+            if shared == segment.records() {
+                return Ok(0);
+            }
+            let ((tiles, totals), attempts) = (found.read_from(shared)?, found.attempts()?);
+            let (receipts, whence) = (totals.receipts(), Whence::Staged(staging));
+            bring(&found, staging, Adoption { segment: segment.clone(), tiles, totals, attempts, whence }, &order)?;
+            anyhow::Ok(receipts)
+        };
+        match give_one() {
+            Ok(receipts) => salvaged.receipts += receipts,
+            Err(why) if why.is::<io::Error>() => _ = salvaged.unread.insert(segment.day),
+            Err(why) => return Err(why),
+        }
+    }
+    Ok(salvaged)
+}
