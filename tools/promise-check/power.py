@@ -92,7 +92,7 @@ def attempt(network: Network, home: str, draw: random.Random) -> Json:
     words = [*command.split(), content if command == "send" else file.name, "--story", story, "--bureau", bureau]
     words += ["--home", home] + ["--json"] * command.startswith("send")
     began, pipe = time.time(), subprocess.PIPE
-    command_line = [network.program, *words, *["--no-input"] * command.startswith("post")]
+    command_line = [str(network.program), *words, *["--no-input"] * command.startswith("post")]
     with subprocess.Popen(command_line, cwd=network.folder, stdout=pipe, stderr=pipe, text=True) as run:
         try:
             out, err = run.communicate(timeout=PATIENCE_S)
