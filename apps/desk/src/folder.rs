@@ -91,7 +91,8 @@ impl Folder {
     }
 
     pub fn open(&self, path: &str) -> Result<File, Altered> {
-        let path = inside(&self.path, path).map_err(io::Error::other)?;
+        let path =
+            inside(&self.path, &alibi_parcel::Renamed::read(&self.path).place_of(path)).map_err(io::Error::other)?;
         path.metadata()?.is_file().then_some(()).ok_or(Altered::Changed)?;
         Ok(File::open(path)?)
     }

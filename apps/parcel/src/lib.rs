@@ -22,6 +22,7 @@ mod names;
 mod open;
 mod own_key;
 mod pack;
+mod placing;
 mod sources;
 mod stages;
 #[cfg(test)]
@@ -35,6 +36,7 @@ pub use names::{FILES, MESSAGE, as_posted, name_as_text};
 pub use open::{Parcel, Unopened, lock_in};
 pub use own_key::OwnKey;
 pub use pack::{Packable, pack};
+pub use placing::Renamed;
 pub use sources::{EMPTY_PIPE, Sources};
 pub use stages::syncing_behind;
 

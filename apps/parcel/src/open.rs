@@ -11,6 +11,7 @@ use alibi_protocol::mail::lock::{TRAILER_BYTES, cover_by, lock_of};
 
 use crate::cover::MARK;
 use crate::pack::{BUFFER_BYTES, copy};
+use crate::placing::Placer;
 use crate::{Cover, CoverKey, Draft, Heading, MESSAGE, keys};
 
 type ReadInto<'a> = dyn FnMut(&mut dyn Write) -> Result<(), Unopened> + 'a;
@@ -73,10 +74,14 @@ impl<R: Read + Seek> Parcel<R> {
     pub fn unpack(&mut self, draft: &Draft) -> Result<(), Unopened> {
         let contents = &self.cover.contents;
         create(&draft.path().join(MESSAGE))?.write_all(contents.message.as_bytes())?;
-        for folder in contents.folders().ok_or(Unopened::Malformed)? {
-            DirBuilder::new().mode(0o700).create(draft.path().join(folder))?;
+        let folders = Vec::from_iter(contents.folders().ok_or(Unopened::Malformed)?.into_iter().map(str::to_owned));
+        let listed = folders.iter().chain(contents.files().iter().map(|file| &file.path));
+        let mut placer = Placer::new(draft.path(), listed.cloned());
+        for folder in &folders {
+            placer.make(folder, |place| DirBuilder::new().mode(0o700).create(place))?;
         }
-        self.read_body(|path, read| read(&mut create(&draft.path().join(path))?))
+        self.read_body(|path, read| read(&mut placer.make(path, |place| create(&place))?))?;
+        Ok(placer.finish()?)
     }
 
     /// The same checks, with nothing written.

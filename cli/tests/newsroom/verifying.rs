@@ -96,3 +96,21 @@ fn an_original_whose_name_the_item_had_to_change_passes_even_if_it_is_empty_and_
     fs::copy(room.path(other), room.path(empty)).unwrap();
     assert_eq!([empty, &format!("{empty} --as files/a_b")].map(verify), [2, 1].map(Some));
 }
+
+#[test]
+fn a_file_that_the_drive_has_had_renamed_passes_in_its_place_but_in_no_other_files() {
+    let (room, names) = (Newsroom::start(), ["14:05.txt", "notes.txt"]);
+    names.iter().for_each(|name| fs::write(room.path(name), name).unwrap());
+    let item = format!("edna-items/{}", room.seal("14:05.txt notes.txt"));
+    room.tend_outbox();
+    room.until("desk fetch --home edna --out edna-items", |told| told["items"][0]["facts"]["content"] == "proved");
+    let (mut place, list) = (names[0], room.path(&item).join("renamed.toml"));
+    for (other, code) in [("14%3A05.txt", 0), (names[1], 1)] {
+        let [from, to] = [place, other].map(|name| format!("{item}/files/{name}"));
+        fs::rename(room.path(&from), room.path(&to)).unwrap();
+        fs::write(&list, format!("'files/14:05.txt' = 'files/{other}'")).unwrap();
+        let verified = room.run(&format!("verify {item}/certificate.json --network edna/network.toml --file {to}"));
+        assert_eq!(verified.code, Some(code), "{verified:?}");
+        place = other;
+    }
+}

@@ -89,7 +89,13 @@ impl Given {
                 Err(format!("the item has no {listed:?}; its paths are {MESSAGE} and those that begin with {FILES}/"))
             }
             (Some(listed), _) => Ok(contents.at(listed, file)),
-            (None, Some(place)) => Ok(place.to_str().map_or(Found::Not, |place| contents.at(place, file))),
+            (None, Some(place)) => {
+                let (renamed, paths) = (alibi_parcel::Renamed::read(folder), || contents.iter().map(|it| &it.path));
+                // That list is not signed, so it cannot give away a file's own place.
+                let own = paths().find(|path| place == Path::new(path));
+                let listed = own.or_else(|| paths().find(|path| place == Path::new(&renamed.place_of(path))));
+                Ok(listed.map_or(Found::Not, |listed| contents.at(listed, file)))
+            }
             (None, None) => Ok(contents.named(as_posted(self.path.file_name().unwrap_or_default()).as_ref(), file)),
         }
     }
