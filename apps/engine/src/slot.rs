@@ -21,6 +21,8 @@ pub enum Slot {
     MixedContacts,
     /// What releases up to 0.6.0 kept in place of [`Slot::Choices`].
     ReleasedChoices,
+    /// The instances that she has lately left for their trouble.
+    Left,
 }
 
 /// All that one client had kept.

@@ -20,7 +20,6 @@ use crate::routing::chooser::{Destination, Ending, Standpoint, Step};
 use crate::routing::circuit::{Circuit, Draw, Role};
 use crate::routing::health::TooLate;
 use crate::routing::progress::{Activity, HeadStart, Scouted};
-use crate::routing::prospects::Prospects;
 use crate::routing::{dial, standby};
 use crate::turn::Turn;
 
@@ -138,7 +137,7 @@ impl Core {
             return None;
         }
         let policy = policy.clone();
-        self.prospects = Prospects::default();
+        self.prospects.forget(now);
         self.list_bureaus();
         let known = Vec::from_iter(self.dialer.names.iter().cloned());
         let Some(&endpoint) = self.ranked_bureaus(now).first().filter(|_| self.profile.bureaus.are_among(&known))

@@ -17,6 +17,7 @@ use crate::routing::circuit::{Circuit, Role};
 use crate::routing::dial;
 use crate::routing::progress::Activity;
 use crate::routing::prospects::Errand;
+use crate::slot::Slot;
 use crate::turn::Turn;
 
 /// A circuit's relays, as they were drawn.
@@ -112,6 +113,11 @@ impl Core {
     /// Returns whether it is in the same place as the last.
     pub(super) fn turn_to(&mut self, endpoint: PublicKey, turn: &mut Turn) -> bool {
         self.leave_all(turn);
+        if let Some(current) = self.progress.goal().map(|goal| goal.endpoint).filter(|current| *current != endpoint)
+            && let Some(left) = self.prospects.leave(current, turn.now)
+        {
+            turn.keep(Slot::Left, &left);
+        }
         let place = |key| self.dialer.bureaus().find(|bureau| bureau.peer.key == key).map(|bureau| bureau.place);
         let same_place = self.progress.goal().is_some_and(|goal| place(goal.endpoint) == place(endpoint));
         self.progress.chooser().into_iter().for_each(|chooser| chooser.turn_to(endpoint, same_place));

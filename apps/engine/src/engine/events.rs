@@ -61,6 +61,9 @@ impl Core {
                 circuit.proving.iter_mut().for_each(|proving| proving.memory.record = record);
                 self.prospects.welcomed(circuit.endpoint, services);
                 self.prospects.ails(circuit.endpoint, is_ailing, turn.now);
+                if circuit.proving.is_none() {
+                    self.prospects.delayed(circuit.endpoint, turn.now.at_least_since(circuit.built));
+                }
                 self.traffic.lateness.opened(circuit.rtt());
                 // If relays answer at once, a long time was spent waiting for a hop that was silent.
                 self.traffic.lateness.is_crawling = circuit.built + CRAWL < turn.now && !self.dialer.had_quick_answer();

@@ -8,11 +8,29 @@ use crate::routing::chooser::Ending;
 use crate::routing::circuit::{Proving, Role};
 use crate::routing::progress::Activity;
 use crate::routing::standby;
-use crate::turn::Turn;
+use crate::turn::{Turn, time};
+
+/// No other route would make up for so much.
+const HOPELESS_US: u32 = 100_000;
 
 impl Core {
+    /// Whether she has no other circuit for payload, and this new one is hopelessly late somewhere beyond its entry.
+    fn is_hopeless(&self, id: LinkId, by_us: u32) -> bool {
+        let late = &self.circuits[id];
+        let to_entry = self.progress.chooser.as_ref().and_then(|chooser| chooser.least_ping(&late.relays[0]));
+        late.role == Role::Trying
+            && by_us >= HOPELESS_US
+            && to_entry.is_none_or(|rtt| rtt < time(by_us / 2))
+            && self.circuits.iter().all(|it| it.id() == id || !it.is_chosen())
+    }
+
     /// Ends a circuit's payload, if it was chosen for any.
     pub(super) fn leave(&mut self, id: LinkId, ending: Ending, turn: &mut Turn) {
+        if let Ending::Late { by_us, far: true } = ending
+            && self.is_hopeless(id, by_us)
+        {
+            self.prospects.lags(self.circuits[id].endpoint, time(by_us), turn.now);
+        }
         let Some(circuit) = Some(&mut self.circuits[id]).filter(|circuit| circuit.is_chosen()) else { return };
         let Some(&Proving { choice, mut service, .. }) = circuit.proving.as_deref() else { return };
         if circuit.role == Role::Trying || matches!(self.progress.activity, Activity::Until(_)) {

@@ -166,7 +166,7 @@ impl Core {
             bureau_was_silent: false,
             renewal: Renewal::default(),
             listed: Listed::default(),
-            prospects: Prospects::default(),
+            prospects: Prospects::recalling(recall(kept, Slot::Left).unwrap_or_default(), now),
             calls: Calls::default(),
             progress: Progress::new(memories),
             standby: standby::Search::default(),

@@ -6,6 +6,8 @@
 //!
 //! One that says it is ailing comes after those that may be well. Only its own word counts for that, since she cannot
 //! tell its losses from her link's, or from those that a relay feigns.
+//!
+//! One that an earlier command has just left, since it was silent, slow or ailing, starts with a lower score.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -33,6 +35,8 @@ const USUAL_US_PER_KM: f32 = 18.0;
 const USUAL_END_US: f32 = 4_000.0;
 /// How long one that was refused or silent is passed over, unless every other is too.
 const PASSED_FOR: Duration = Duration::from_secs(30);
+/// How long later commands remember one that she has left.
+const LEFT_FOR: Duration = Duration::from_secs(300);
 /// Once this many are ailing, the trouble is everyone's, and she looks no further.
 const MOST_AILING: usize = 4;
 const ANSWERS_KEPT: usize = 64;
@@ -44,6 +48,8 @@ pub struct Prospects {
     settled: bool,
     /// Until when the latest instance that she left for its silence is passed over.
     moved_until: Stamp,
+    /// Those that she has left, and when by the boot-time clock. After a reboot that only misleads her for as long again.
+    left: Vec<(PublicKey, u64)>,
 }
 
 struct Prospect {
@@ -66,6 +72,10 @@ struct Prospect {
     ailing: Range<Stamp>,
     /// Whether it lacks the service that she examines. She leaves it as if it ailed, but that is nobody's trouble.
     lacks_examined: bool,
+    /// Whether she had left it when it was listed, and has proved nothing there since.
+    was_left: bool,
+    /// How long its latest bootstrap circuit took to open, or by how much a circuit was late since.
+    delay: Duration,
 }
 
 /// What limits the choice just now.
@@ -103,11 +113,58 @@ impl Prospect {
     }
 
     fn score_us(&self) -> f32 {
-        self.slack_us.min(AMPLE_US) + self.whim_us - FAILURE_US * (self.failures - 1.0).max(0.0)
+        let grudge_us = if self.was_left { AMPLE_US } else { 0.0 };
+        self.slack_us.min(AMPLE_US) + self.whim_us - FAILURE_US * (self.failures - 1.0).max(0.0) - grudge_us
     }
 }
 
 impl Prospects {
+    /// Takes what [`Self::leave`] last returned.
+    pub fn recalling(mut left: Vec<(PublicKey, u64)>, now: Stamp) -> Self {
+        left.retain(|(_, at)| now.boot_ns.checked_sub(*at).is_some_and(|age| Duration::from_nanos(age) < LEFT_FOR));
+        Self { left, ..Self::default() }
+    }
+
+    /// Keeps only which she has left.
+    pub fn forget(&mut self, now: Stamp) {
+        *self = Self::recalling(std::mem::take(&mut self.left), now);
+    }
+
+    /// Takes word that she turns away from one. If it was in trouble, returns what later commands should know.
+    pub fn leave(&mut self, key: PublicKey, now: Stamp) -> Option<&[(PublicKey, u64)]> {
+        let is_ailing = |it: &Prospect| it.ailing.contains(&now) && !it.lacks_examined;
+        self.get(key).filter(|it| it.silences > 0 || it.failures > 1.0 || is_ailing(it))?;
+        self.note_left(key, now);
+        Some(&self.left)
+    }
+
+    fn note_left(&mut self, key: PublicKey, now: Stamp) {
+        self.left.retain(|(other, _)| *other != key);
+        self.left.push((key, now.boot_ns));
+    }
+
+    pub fn delayed(&mut self, key: PublicKey, delay: Duration) {
+        self.get_mut(key).into_iter().for_each(|it| it.delay = delay);
+    }
+
+    /// Takes word that a circuit to it is hopelessly late. If an earlier one to its place was as slow, or silent, the relays
+    /// are not to blame. She then leaves the others there too, since they may share its link, and each try is slow.
+    pub fn lags(&mut self, key: PublicKey, by: Duration, now: Stamp) {
+        let place = self.get(key).map(|it| it.bureau.place);
+        let there = || self.all.iter().filter(|it| Some(it.bureau.place) == place);
+        if there().all(|it| it.delay < by * 3 / 4 && it.silences == 0) {
+            return self.delayed(key, by);
+        }
+        let mut there = Vec::from_iter(there().map(|it| it.bureau.peer.key));
+        let has_other_place = there.len() < self.all.len();
+        there.retain(|other| *other == key || has_other_place);
+        for other in there {
+            self.note_left(other, now);
+            self.get_mut(other).into_iter().for_each(|it| it.was_left = true);
+        }
+        self.ails(key, true, now);
+    }
+
     /// Takes the instances that are known now, and keeps what it has learned of them.
     pub fn list<'a>(
         &mut self,
@@ -134,6 +191,8 @@ impl Prospects {
                 is_sought: false,
                 ailing: Range::default(),
                 lacks_examined: false,
+                delay: Duration::ZERO,
+                was_left: self.left.iter().any(|(key, _)| *key == bureau.peer.key),
             };
             self.all.push(earlier.extract_if(.., |it| it.bureau == *bureau).next().unwrap_or_else(new));
         }
@@ -389,7 +448,8 @@ impl Prospects {
     }
 
     pub fn proved(&mut self, key: PublicKey) {
-        self.get_mut(key).into_iter().for_each(|it| it.failures = (it.failures - 1.0 / PROVED_PER_FAILURE).max(0.0));
+        let Some(it) = self.get_mut(key) else { return };
+        (it.failures, it.was_left) = ((it.failures - 1.0 / PROVED_PER_FAILURE).max(0.0), false);
     }
 }
 

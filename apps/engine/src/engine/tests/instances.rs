@@ -7,7 +7,7 @@ use alibi_protocol::service::{Request, Step};
 use alibi_records::snapshot::{Entry, Kind};
 
 use super::TIMINGS;
-use super::sim::{ENDPOINT, Sim};
+use super::sim::{ENDPOINT, SIBLING, Sim};
 use crate::turn::Turn;
 use crate::{Bureaus, Event};
 
@@ -138,4 +138,37 @@ fn no_message_leaves_for_an_instance_with_thousands_of_services_that_lacks_its_o
         sim.events.iter().any(|(_, it)| matches!(it, Event::Replied { tag, .. } if *tag == unlisted)),
         "nobody says so"
     );
+}
+
+#[test]
+fn only_the_first_of_several_commands_waits_for_her_usual_instance_while_it_is_dead_or_slow() {
+    for seed in 0..16 {
+        let mut sim = Sim::new(seed, |_| {});
+        let keys = sim.list_sibling();
+        sim.run_beside(keys);
+        let command = |sim: &mut Sim| {
+            let (began, contacts) = (sim.now, Contacts::sample(sim.bureau.listed.iter(), 0));
+            sim.disk.insert(crate::Slot::Contacts, contacts.to_bytes());
+            sim.restart();
+            let earlier = sim.events.len();
+            let trip = sim.try_one();
+            assert!(trip.is_proved(), "seed {seed}: {trip:?}");
+            let sent = |(at, it): &(_, Event)| {
+                if let Event::Sent { instance, .. } = it { Some((*at, *instance)) } else { None }
+            };
+            let (at, instance) = sim.events[earlier..].iter().find_map(sent).unwrap();
+            (alibi_base::Stamp::at_most_since(at, began), instance)
+        };
+        let (at_first, usual) = command(&mut sim);
+        let node = if usual == sim.bureau.listed[ENDPOINT].key { ENDPOINT } else { SIBLING };
+        match seed % 2 {
+            0 => _ = sim.dead.insert(node),
+            _ => sim.slow = Some((node, 400..=400)),
+        }
+        let [(waited, _), (next, _), (last, _)] = [(); 3].map(|()| command(&mut sim));
+        assert!(next.max(last) < waited.min(2 * at_first), "seed {seed}: {at_first:?}, {waited:?}, {next:?}, {last:?}");
+        (sim.dead, sim.slow) = Default::default();
+        sim.run_s(300);
+        assert_eq!(command(&mut sim).1, usual, "seed {seed}");
+    }
 }
