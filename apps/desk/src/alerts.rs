@@ -54,6 +54,8 @@ pub struct Alert {
 pub enum Cause {
     #[default]
     Shift,
+    /// The circuit held her round trips up.
+    Outage,
     Late,
     Lost,
     /// A round trip was Unproved for another reason.
@@ -90,6 +92,11 @@ impl Sighting<'_> {
             during_us: Some(shift.during_us),
             ..self.alert(id, Cause::Shift, words)
         }
+    }
+
+    pub fn outage(self, seq: u64) -> Alert {
+        let words = "her circuit stopped answering in time, so her round trips were held up";
+        self.alert(Hash::of("alibi alert 3", &(self.context, seq)), Cause::Outage, words.into())
     }
 
     pub fn unproved(self, claim: &Claim, reason: Reason, geometry: &Circuits) -> Alert {

@@ -194,6 +194,7 @@ impl Watch {
                 let seen = Sighting { context, day: *day, sender, seen_ms: now_ms, is_live };
                 match sign {
                     Sign::Shift(shift) => _ = kept.alerts.add(seen.shift(shift)),
+                    Sign::Outage { seq } => _ = kept.alerts.add(seen.outage(*seq)),
                     Sign::Unproved(receipts) => receipts.iter().for_each(|(claim, reason)| {
                         let id = ClaimId { session: context.session.id(), seq: claim.seq };
                         let alert = Some(seen.unproved(claim, *reason, &self.geometry));

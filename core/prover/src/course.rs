@@ -3,15 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::{Delivery, Stamp};
+use alibi_base::{Delivery, Identity, Stamp};
 use alibi_onion::client::{Hop, LinkLoss, Route};
 use alibi_onion::{Binding, ClientCircuit, LinkId, Outgoing};
 use alibi_proof::{Borders, Policy, Reason, Terms, Timing};
-use alibi_records::receipts::{self, Anchor, Basis, Context, Link, SessionId};
+use alibi_records::receipts::{self, AllClear, Anchor, Basis, Context, Link, Run, SessionId};
 use alibi_records::snapshot::{CircuitKey, Entry};
 use rand::CryptoRng;
 
-use crate::claim::Sealed;
+use crate::claim::{Sealed, SignedClaim};
 use crate::tcp::{Connection, ENTRY, OWN};
 
 /// The context and the terms of one circuit, made together with it from the same entries.
@@ -130,6 +130,16 @@ impl Course {
     /// When each reply came that waits for such a report, the oldest first.
     pub fn unreported(&self) -> impl Iterator<Item = Stamp> {
         self.connection.iter().flat_map(|connection| connection.awaited())
+    }
+
+    /// Signs that it was in time again after some of its round trips.
+    pub fn all_clear(&self, identity: &Identity, all_clear: AllClear) -> SignedClaim {
+        SignedClaim::new(self.context.clone(), Run::all_clear(identity, self.context.hash(), all_clear))
+    }
+
+    /// Signs that it has held up her round trips, of which the next would have this number.
+    pub fn outage(&self, identity: &Identity, seq: u64) -> SignedClaim {
+        SignedClaim::new(self.context.clone(), Run::outage(identity, self.context.hash(), seq))
     }
 
     pub fn context(&self) -> &Arc<Sealed> {

@@ -75,14 +75,19 @@ pub struct Activity {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Sign {
     Shift(Shift),
+    Outage {
+        seq: u64,
+    },
     /// Those of a session whose client signs all-clears.
     Unproved(Vec<(Claim, Reason)>),
 }
 
 impl Sign {
     pub fn of(context: &Context, body: &Body, verdicts: &[Verdict]) -> Option<Self> {
-        if let Body::Shift(shift) = body {
-            return Some(Self::Shift(shift.clone()));
+        match *body {
+            Body::Shift(ref shift) => return Some(Self::Shift(shift.clone())),
+            Body::Outage { seq } => return Some(Self::Outage { seq }),
+            _ => {}
         }
         let receipts = body.claims().iter().zip(verdicts).filter(|_| context.session.signs_all_clears());
         let unproved = Vec::from_iter(receipts.filter_map(|(claim, verdict)| Some((*claim, verdict.reason()?))));

@@ -31,6 +31,7 @@ use std::time::Instant;
 
 use alibi_judge::{Costs, Report, Summary};
 use alibi_lab::parts::{Output, Recorder, Scenery};
+use alibi_proof::Reason;
 use alibi_records::receipts::Shift;
 use alibi_world::World;
 
@@ -46,16 +47,25 @@ pub struct Findings {
     /// Those sent in the scored time.
     pub packets: Packets,
     pub census: Tallies,
-    pub shifts: Vec<SavedShift>,
+    pub alerts: Vec<Alert>,
 }
 
-/// A client's word that a stage has stayed too slow.
+/// A record for which a desk raises an alert, unless that reporter has just had one.
 #[derive(Debug, serde::Serialize)]
-pub struct SavedShift {
+pub struct Alert {
     /// An index into the world's clients.
     pub client: usize,
-    pub saved_s: f64,
-    pub shift: Shift,
+    pub due_s: f64,
+    pub cause: Cause,
+}
+
+#[derive(Debug, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    Shift(Shift),
+    Outage,
+    /// A round trip that got no all-clear.
+    Unproved(Reason),
 }
 
 /// Runs a world. With a folder, it writes the history and receipts of that share of the clients there.
@@ -72,17 +82,19 @@ pub fn simulate_split(world: &World, transit: Transit, out: Option<(&Path, f64)>
     };
     let mut simulation = Simulation::new(&scenery, courier, transit, Recorder::new(&scenery, history, &kept));
     simulation.run()?;
-    let Simulation { mut recorder, log, directory, network, .. } = simulation;
+    let Simulation { mut recorder, mut log, directory, network, .. } = simulation;
 
     recorder.end()?;
-    let shifts = log.shifts.iter().filter_map(|(key, at_ns, shift)| {
-        let client = (0..world.clients.len()).find(|&it| scenery.cast.member(scenery.cast.client(it)).key == *key)?;
-        Some(SavedShift { client, saved_s: recorder.timeline.micros(*at_ns) as f64 / 1e6, shift: shift.clone() })
-    });
-    let shifts = shifts.collect();
+    let key = |client| scenery.cast.member(scenery.cast.client(client)).key;
+    let clients = foldhash::HashMap::from_iter((0..world.clients.len()).map(|client| (key(client), client)));
+    let alerts = Vec::from_iter(log.take_alerts().into_iter().map(|(key, due_ns, cause)| Alert {
+        client: clients[&key],
+        due_s: recorder.timeline.micros(due_ns) as f64 / 1e6,
+        cause,
+    }));
     log.read_back(&scenery, &directory, &mut recorder.judge, &kept, export)?;
     let census = network.census.finish(&scenery, &directory.view);
-    Ok(Findings { summary: recorder.judge.finish(), packets: network.packets, census, shifts })
+    Ok(Findings { summary: recorder.judge.finish(), packets: network.packets, census, alerts })
 }
 
 impl Findings {
@@ -93,7 +105,7 @@ impl Findings {
         let each = self.packets.for_each_of(report.offered - report.refused);
         report.more.insert("packets_per_round_trip".into(), serde_json::to_value(each)?);
         report.more.insert("census".into(), serde_json::to_value(&self.census)?);
-        report.more.insert("shifts".into(), serde_json::to_value(&self.shifts)?);
+        report.more.insert("alerts".into(), serde_json::to_value(&self.alerts)?);
         Ok(report)
     }
 }

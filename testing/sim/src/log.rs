@@ -9,13 +9,15 @@ use alibi_earth::NodeId;
 use alibi_judge::Judge;
 use alibi_lab::parts::{LOG_KEY, Reader, Scenery};
 use alibi_log::SHARD_SILENCE;
+use alibi_log::activity::{Sign, Suspense};
 use alibi_records::receipts::tree::{Frontier, TreeHead};
 use alibi_records::receipts::{
-    Body, Checkpoint, Circuit, Circuits, Context, Day, Listing, Logged, NotSaved, Receipt, Record, Run, RunId, Saved,
-    Shift,
+    AllClear, Body, Checkpoint, Circuit, Circuits, ClaimId, Context, Day, Listing, Logged, NotSaved, Receipt, Record,
+    Run, RunId, Saved,
 };
 use foldhash::HashSet;
 
+use crate::Cause;
 use crate::directory::Directory;
 use crate::groups::{Group, SYNC};
 use crate::network::Network;
@@ -29,8 +31,9 @@ pub struct Log {
     pub shards: Vec<Shard>,
     circuits: Circuits,
     saved: HashSet<RunId>,
-    /// Each with its client, and the true time at which it was saved.
-    pub shifts: Vec<(PublicKey, u64, Shift)>,
+    /// What a desk would raise, before it merges any: each with its client, and the true time at which it is due.
+    alerts: Vec<(PublicKey, u64, Cause)>,
+    suspense: Suspense<(PublicKey, u64, Cause)>,
 }
 
 pub struct Shard {
@@ -43,7 +46,13 @@ impl Log {
         let replicas: Vec<_> = scenery.cast.logs.clone().collect();
         let shard = |replicas: &[NodeId]| Shard { group: Group::new(replicas.to_vec()), records: Vec::new() };
         let shards = replicas.chunks(scenery.world.settings.infrastructure.replicas).map(shard).collect();
-        Self { shards, circuits: Circuits::default(), saved: HashSet::default(), shifts: Vec::new() }
+        Self {
+            shards,
+            circuits: Circuits::default(),
+            saved: HashSet::default(),
+            alerts: Vec::new(),
+            suspense: Suspense::default(),
+        }
     }
 
     /// The shard that would save a run now, and how long that would take. Another stands in for one that is silent.
@@ -71,12 +80,36 @@ impl Log {
         let record = Record { day: DAY, verdicts: verdicts.collect::<Result<_, _>>()?, run };
         let saved = Saved::committed(record.run.id(), record.verdicts.clone());
         if self.saved.insert(saved.run()) {
-            if let Body::Shift(shift) = &record.run.body {
-                self.shifts.push((context.session.client, at_ns, shift.clone()));
-            }
+            self.watch(&circuit, &record, at_ns);
             self.shards[shard].records.push((circuit, record));
         }
         Ok(saved)
+    }
+
+    /// Reads each record as a desk would, if it asked all the time.
+    fn watch(&mut self, circuit: &Circuit, record: &Record, at_ns: u64) {
+        let (context, session, at_ms) = (circuit.context(), circuit.session(), at_ns / 1_000_000);
+        match Sign::of(context, &record.run.body, &record.verdicts) {
+            Some(Sign::Shift(shift)) => self.alerts.push((context.session.client, at_ns, Cause::Shift(shift))),
+            Some(Sign::Outage { .. }) => self.alerts.push((context.session.client, at_ns, Cause::Outage)),
+            Some(Sign::Unproved(receipts)) => receipts.into_iter().for_each(|(claim, reason)| {
+                let due_ns = at_ns + AllClear::AWAITED_FOR.as_nanos() as u64;
+                let alert = (context.session.client, due_ns, Cause::Unproved(reason));
+                self.suspense.unproved(0, ClaimId { session, seq: claim.seq }, at_ms, alert);
+            }),
+            None => {}
+        }
+        if let Body::AllClear(all_clear) = &record.run.body {
+            self.alerts.extend(self.suspense.take_due(Some(0), at_ms));
+            self.suspense.clear(all_clear.ids(session));
+        }
+    }
+
+    /// The earliest first.
+    pub fn take_alerts(&mut self) -> Vec<(PublicKey, u64, Cause)> {
+        self.alerts.extend(self.suspense.take_due(None, u64::MAX));
+        self.alerts.sort_by_key(|(_, due_ns, _)| *due_ns);
+        std::mem::take(&mut self.alerts)
     }
 
     /// Gives the judge every receipt, and exports those of the clients that are `kept`, under a tree of those alone.

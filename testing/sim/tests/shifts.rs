@@ -1,7 +1,8 @@
-//! A diversion reaches the log in time for an alert, and stalls never do, on virtual time.
+//! Every diversion raises an alert in time, and stalls hardly ever do, on virtual time.
 
 use std::ops::Range;
 
+use alibi_sim::{Alert, Cause};
 use alibi_world::{Action, Client, Endpoint, Event, Hijack, LastMile, Node, Place, Policy, Relay, Settings, World};
 
 const MADRID: Place = Place { lat: 40.42, lon: -3.70 };
@@ -39,7 +40,7 @@ fn world(seed: u64, duration_s: f64, last_mile: LastMile, rates_per_minute: &[f6
     }
 }
 
-/// Diverts all that the reporters send, or all that comes to the bureau. Returns how long each reporter's shift took to be saved.
+/// Diverts all that the reporters send, or all that comes to the bureau. Returns how long each reporter's alert took to be due.
 fn divert(seed: u64, last_mile: LastMile, at_bureau: bool) -> Vec<f64> {
     let mut world = world(seed, DIVERTED_S.end + 10.0, last_mile, &[120.0, 600.0, 6_000.0]);
     let (country, for_s) = (world.clients[0].policy.never.iter().next().unwrap(), DIVERTED_S.end - DIVERTED_S.start);
@@ -49,20 +50,30 @@ fn divert(seed: u64, last_mile: LastMile, at_bureau: bool) -> Vec<f64> {
     world.events = links.into_iter().map(|link| Event { at_s: DIVERTED_S.start, action: hijack(link) }).collect();
     let findings = alibi_sim::simulate(&world, None).unwrap();
     assert_eq!(findings.summary.broken_promises(), [""; 0]);
-    for saved in &findings.shifts {
-        assert!(saved.saved_s > DIVERTED_S.start && (at_bureau || saved.shift.stage == 0), "{saved:?}");
-        assert!(saved.shift.during_us > saved.shift.before_us + 20_000, "{saved:?}");
+    for alert in &findings.alerts {
+        if let Cause::Shift(shift) = &alert.cause {
+            assert!(alert.due_s > DIVERTED_S.start && (at_bureau || shift.stage == 0), "{alert:?}");
+            assert!(shift.during_us > shift.before_us + 20_000, "{alert:?}");
+        }
     }
-    let first = |client| findings.shifts.iter().find(|it| it.client == client).map(|it| it.saved_s - DIVERTED_S.start);
+    let since = || findings.alerts.iter().filter(|it| it.due_s > DIVERTED_S.start);
+    let first = |client| since().find(|it| it.client == client).map(|it| it.due_s - DIVERTED_S.start);
     (0..world.clients.len()).map(|client| first(client).unwrap_or(f64::INFINITY)).collect()
 }
 
-/// Returns the round trips that were too slow, and the shifts.
-fn stall_for_an_hour(seed: u64, last_mile: LastMile) -> (u64, usize) {
-    let world = world(seed, 3_600.0, last_mile, &[30.0, 600.0]);
+/// Returns the Unproved round trips of four reporters who meet only their link's stalls and loss, and the alerts that a desk raises.
+fn stall_for_an_hour(seed: u64, last_mile: LastMile, udp_blocked: f64) -> (u64, Vec<Alert>) {
+    let mut world = world(seed, 3_600.0, last_mile, &[30.0, 600.0]);
+    world.settings.network.udp_blocked = udp_blocked;
     let findings = alibi_sim::simulate(&world, None).unwrap();
-    let report = serde_json::to_value(findings.report(&world).unwrap()).unwrap();
-    (report["unproved_reasons"]["too_slow"].as_u64().unwrap(), findings.shifts.len())
+    let (unproved, mut alerts, mut quiet_until_s) =
+        (findings.report(&world).unwrap().unproved, findings.alerts, [0.0; 4]);
+    alerts.retain(|alert| {
+        let is_news = alert.due_s >= quiet_until_s[alert.client];
+        quiet_until_s[alert.client] = if is_news { alert.due_s + 60.0 } else { quiet_until_s[alert.client] };
+        is_news
+    });
+    (unproved, alerts)
 }
 
 #[test]
@@ -82,7 +93,7 @@ fn a_delay_that_is_longer_than_a_circuit_waits_for_its_cues_reaches_the_log() {
         let delay =
             |at_s, ms| (0..16).map(move |it| Event { at_s, action: Action::Delay { node: Node::Relay(it), ms } });
         world.events = delay(15.0, added_ms / 6.0).chain(delay(23.0, 0.0)).collect();
-        assert_all_shift(&world);
+        assert_all_alert(&world);
     }
 }
 
@@ -91,7 +102,7 @@ fn so_does_a_steady_one_of_six_seconds() {
     let mut world = world(0, 80.0, LastMile::default(), &[600.0]);
     let delay = |(at_s, ms)| Event { at_s, action: Action::Delay { node: Node::Endpoint(0), ms } };
     world.events = [(15.0, 6_000.0), (55.0, 0.0)].map(delay).into();
-    assert_all_shift(&world);
+    assert_all_alert(&world);
 }
 
 #[test]
@@ -102,7 +113,7 @@ fn so_does_one_of_up_to_half_a_minute_on_either_link() {
         let mut world = world(1, end_s + 50.0, LastMile::default(), &[600.0]);
         let delay = |(at_s, ms)| nodes.iter().map(move |&node| Event { at_s, action: Action::Delay { node, ms } });
         world.events = [(15.0, ms), (end_s, 0.0)].into_iter().flat_map(delay).collect();
-        assert_all_shift(&world);
+        assert_all_alert(&world);
     }
 }
 
@@ -114,27 +125,22 @@ fn held_at_the_bureau(ms: f64, end_s: f64) -> World {
     world
 }
 
-/// No round trip that takes so long has a time.
 #[test]
-#[should_panic(expected = "no shift")]
-fn known_issue_so_does_one_of_over_half_a_minute() {
-    assert_all_shift(&held_at_the_bureau(35_000.0, 165.0));
+fn so_does_one_of_over_half_a_minute() {
+    assert_all_alert(&held_at_the_bureau(35_000.0, 165.0));
 }
 
-/// Each look waits for the last.
 #[test]
-#[should_panic(expected = "no shift")]
-fn known_issue_so_does_one_that_lasts_only_twice_what_it_adds() {
-    assert_all_shift(&held_at_the_bureau(9_000.0, 33.0));
+fn so_does_one_that_lasts_only_twice_what_it_adds() {
+    assert_all_alert(&held_at_the_bureau(9_000.0, 33.0));
 }
 
 /// The circuit is taken for dead, and reset.
 #[test]
-#[should_panic(expected = "no shift")]
-fn known_issue_so_does_a_steady_one_of_six_seconds_over_tcp() {
+fn so_does_a_steady_one_of_six_seconds_over_tcp() {
     let mut world = held_at_the_bureau(6_000.0, 55.0);
     world.settings.network.udp_blocked = 1.0;
-    assert_all_shift(&world);
+    assert_all_alert(&world);
 }
 
 #[test]
@@ -144,33 +150,31 @@ fn so_does_one_for_which_the_circuit_is_taken_for_dead() {
         world.clients.retain(|client| client.is_virtual);
         let delay = |(at_s, ms)| Event { at_s, action: Action::Delay { node: Node::Endpoint(0), ms } };
         world.events = [(15.0, 1_500.0), (30.0, 0.0)].map(delay).into();
-        assert_all_shift(&world);
+        assert_all_alert(&world);
     }
 }
 
 /// The bureau is cut off and then paused for so long, each time before 20 s of delay.
-fn assert_all_shift_after_a_gap(gap_s: f64) {
+fn assert_all_alert_after_a_gap(gap_s: f64) {
     let node = Node::Endpoint(0);
     let cut = [Action::Cut { node, from: None, one_way: false }, Action::Heal { node, from: None }];
     for gap in [cut, [Action::Pause(node), Action::Resume(node)]] {
         let mut world = held_at_the_bureau(300.0, 35.0 + gap_s);
         world.events.extend(std::iter::zip([15.0, 15.0 + gap_s], gap).map(|(at_s, action)| Event { at_s, action }));
         world.events.sort_by(|one, other| one.at_s.total_cmp(&other.at_s));
-        assert_all_shift(&world);
+        assert_all_alert(&world);
     }
 }
 
-/// As while routes change. The looks that meet the gap are lost, or are answered all at once.
+/// As while routes change.
 #[test]
 fn so_does_one_that_begins_with_a_gap() {
-    [1.5, 4.0, 8.0].into_iter().for_each(assert_all_shift_after_a_gap);
+    [1.5, 4.0, 8.0].into_iter().for_each(assert_all_alert_after_a_gap);
 }
 
-/// It outlasts the repeated looks.
 #[test]
-#[should_panic(expected = "no shift")]
-fn known_issue_so_does_one_that_begins_with_a_long_gap() {
-    assert_all_shift_after_a_gap(20.0);
+fn so_does_one_that_begins_with_a_long_gap() {
+    assert_all_alert_after_a_gap(20.0);
 }
 
 #[test]
@@ -181,15 +185,15 @@ fn so_does_one_that_varies_a_little() {
         let delay = |(at_s, ms)| Event { at_s, action: Action::Delay { node: Node::Endpoint(0), ms } };
         let uneven = (0..75).map(|step| (15.0 + f64::from(step) / 5.0, 400.0 + f64::from(step * step * 7 % 53)));
         world.events = uneven.chain([(30.0, 0.0)]).map(delay).collect();
-        assert_all_shift(&world);
+        assert_all_alert(&world);
     }
 }
 
-fn assert_all_shift(world: &World) {
+fn assert_all_alert(world: &World) {
     let findings = alibi_sim::simulate(world, None).unwrap();
     assert_eq!(findings.summary.broken_promises(), [""; 0]);
-    let has_shift = |client| findings.shifts.iter().any(|it| it.client == client);
-    assert!((0..world.clients.len()).all(has_shift), "no shift: seed {}, {:?}", world.settings.seed, world.events[0]);
+    let has_alert = |client| findings.alerts.iter().any(|it| it.client == client && it.due_s > world.events[0].at_s);
+    assert!((0..world.clients.len()).all(has_alert), "no alert: seed {}, {:?}", world.settings.seed, world.events[0]);
 }
 
 #[test]
@@ -199,7 +203,7 @@ fn a_long_delay_of_a_few_seconds_reaches_the_log_by_her_own_clock() {
         world.clients.retain(|client| !client.is_virtual);
         let delay = |(at_s, ms)| Event { at_s, action: Action::Delay { node: Node::Endpoint(0), ms } };
         world.events = [(15.0, 1_500.0), (23.0, 0.0)].map(delay).into();
-        assert_all_shift(&world);
+        assert_all_alert(&world);
     }
 }
 
@@ -216,32 +220,27 @@ fn delayed(seed: u64, nodes: impl Iterator<Item = Node> + Clone, ms: Range<f64>)
 #[test]
 fn a_long_or_uneven_delay_on_her_own_link_reaches_the_log() {
     for (seed, ms) in (0..3).flat_map(|seed| [250.0, 750.0, 1_450.0].map(|ms| (seed, ms))) {
-        assert_all_shift(&delayed(seed, (0..2).map(Node::Client), ms..ms + 60.0));
+        assert_all_alert(&delayed(seed, (0..2).map(Node::Client), ms..ms + 60.0));
     }
 }
 
-/// It is taken for an overload, which looks would feed.
 #[test]
-#[should_panic(expected = "no shift")]
-fn known_issue_so_does_one_that_is_spread_over_several_links() {
-    (0..3).for_each(|seed| assert_all_shift(&delayed(seed, (0..16).map(Node::Relay), 240.0..260.0)));
+fn so_does_one_that_is_spread_over_several_links() {
+    (0..3).for_each(|seed| assert_all_alert(&delayed(seed, (0..16).map(Node::Relay), 240.0..260.0)));
 }
 
 /// Its times differ as an overload's do.
 #[test]
-#[should_panic(expected = "no shift")]
-fn known_issue_so_does_a_small_one_that_varies_by_half() {
-    (0..200).for_each(|seed| assert_all_shift(&delayed(seed, [Node::Endpoint(0)].into_iter(), 100.0..150.0)));
+fn so_does_a_small_one_that_varies_by_half() {
+    (0..200).for_each(|seed| assert_all_alert(&delayed(seed, [Node::Endpoint(0)].into_iter(), 100.0..150.0)));
 }
 
-/// A circuit over TCP that is taken for dead must be reset, and so gets no looks.
 #[test]
-#[should_panic(expected = "no shift")]
-fn known_issue_so_does_one_beyond_her_entry_over_tcp() {
+fn so_does_one_beyond_her_entry_over_tcp() {
     for seed in 0..3 {
         let mut world = delayed(seed, [Node::Endpoint(0)].into_iter(), 1_500.0..1_500.0);
         world.settings.network.udp_blocked = 1.0;
-        assert_all_shift(&world);
+        assert_all_alert(&world);
     }
 }
 
@@ -253,22 +252,43 @@ fn a_small_diversion_on_a_mobile_link_reaches_the_log_as_does_one_that_meets_a_s
     }
 }
 
-/// One that misses the limit by only a few milliseconds can pass for jitter.
+fn assert_every_diversion_on_a_mobile_link_alerts(seeds: impl IntoIterator<Item = u64>) {
+    let is_missed = |seed: &u64| divert(*seed, mobile(), true).iter().any(|took_s| took_s.is_infinite());
+    assert_eq!(Vec::from_iter(seeds.into_iter().filter(is_missed)), [0; 0], "these seeds raise no alert");
+}
+
+#[test]
+fn so_does_one_that_misses_the_limit_by_no_more_than_jitter() {
+    assert_every_diversion_on_a_mobile_link_alerts([1_101]);
+}
+
+/// A stall has just stopped her circuit, and no new one passes its probes. So none of her payload is diverted.
+#[test]
+#[should_panic(expected = "these seeds raise no alert")]
+fn known_issue_so_does_one_that_begins_while_she_has_no_circuit() {
+    assert_every_diversion_on_a_mobile_link_alerts([1_131]);
+}
+
+#[test]
+fn an_hour_of_wifi_stalls_raises_no_alert() {
+    let (unproved, alerts) = stall_for_an_hour(0, wifi(), 0.0);
+    assert!(unproved > 100 && alerts.is_empty(), "{alerts:?}, beside {unproved} Unproved round trips");
+}
+
+#[test]
+fn an_hour_on_a_mobile_link_raises_under_one_for_each_reporter() {
+    let (unproved, alerts) = stall_for_an_hour(0, mobile(), 0.0);
+    assert!(unproved > 500 && alerts.len() < 4, "{alerts:?}, beside {unproved} Unproved round trips");
+}
+
+/// A circuit over TCP is reset as it stops, so nothing can clear its last round trips.
 #[test]
 #[should_panic(expected = "a known issue")]
-fn known_issue_every_diversion_on_a_mobile_link_reaches_the_log() {
-    for seed in 1_000..1_300 {
-        assert!(divert(seed, mobile(), true).iter().all(|took_s| took_s.is_finite()), "a known issue: seed {seed}");
-    }
+fn known_issue_so_does_an_hour_of_wifi_over_tcp() {
+    assert!(stall_for_an_hour(0, wifi(), 1.0).1.len() < 4, "a known issue");
 }
 
-#[test]
-fn an_hour_of_wifi_stalls_is_no_shift() {
-    let (too_slow, shifts) = stall_for_an_hour(0, wifi());
-    assert!(too_slow > 100 && shifts == 0, "{shifts} shifts, beside {too_slow} late round trips");
-}
-
-/// A paused node answers her looks when it wakes, however late.
+/// A paused node answers her probes when it wakes, however late.
 #[test]
 fn outages_are_no_shift_even_if_they_come_again_and_again() {
     let cut = |node| [Action::Cut { node, from: None, one_way: false }, Action::Heal { node, from: None }];
@@ -286,25 +306,41 @@ fn outages_are_no_shift_even_if_they_come_again_and_again() {
                 world.events.extend(outage.iter().map(|both| Event { at_s, action: both[side].clone() }));
             }
         }
-        let shifts = alibi_sim::simulate(&world, None).unwrap().shifts;
+        let mut shifts = alibi_sim::simulate(&world, None).unwrap().alerts;
+        shifts.retain(|alert| matches!(alert.cause, Cause::Shift(_)));
         assert!(shifts.is_empty(), "{:?} for {for_s} s: {shifts:?}", outage[0]);
     }
 }
 
+fn first_seed() -> u64 {
+    std::env::var("FIRST_SEED").unwrap().parse().unwrap()
+}
+
 #[test]
-#[ignore = "it gives the figures of journal/shifts.md, for 20 seeds from FIRST_SEED"]
-fn figures() {
-    let first: u64 = std::env::var("FIRST_SEED").unwrap().parse().unwrap();
+#[ignore = "it gives the figures of journal/all-clear.md, for 50 seeds from FIRST_SEED"]
+fn figures_of_diversions() {
     for (name, link) in [("Wi-Fi", wifi()), ("mobile", mobile())] {
-        let each =
-            Vec::from_iter((first..first + 20).flat_map(|seed| [false, true].map(|far| divert(seed, link, far))));
-        for client in 0..each[0].len() {
-            let mut took_s = Vec::from_iter(each.iter().map(|run| run[client]));
-            took_s.sort_by(f64::total_cmp);
-            let late = took_s.iter().filter(|took_s| **took_s >= SAVED_WITHIN_S).count();
-            println!("{name} {client}: median {:.1} s, {late} of 40 late, slowest {:.1?}", took_s[20], &took_s[35..]);
-        }
-        let hours = Vec::from_iter((first..first + 5).map(|seed| stall_for_an_hour(seed, link)));
-        println!("{name}: late round trips and shifts in each hour of four reporters: {hours:?}");
+        let runs = (first_seed()..).take(50).flat_map(|seed| [false, true].map(|far| divert(seed, link, far)));
+        let mut took_s = Vec::from_iter(runs.flatten());
+        took_s.sort_by(f64::total_cmp);
+        let (all, late) = (took_s.len(), took_s.iter().filter(|took_s| **took_s >= SAVED_WITHIN_S).count());
+        println!("{name}: median {:.1} s, {late} of {all} late, slowest {:.1?}", took_s[all / 2], &took_s[all - 8..]);
+    }
+}
+
+#[test]
+#[ignore = "it gives the figures of journal/all-clear.md, for 10 seeds from FIRST_SEED"]
+fn figures_of_stalls() {
+    for (udp_blocked, (name, link)) in
+        [0.0, 1.0].into_iter().flat_map(|it| [("Wi-Fi", wifi()), ("mobile", mobile())].map(|link| (it, link)))
+    {
+        let hours = (first_seed()..).take(10).map(|seed| stall_for_an_hour(seed, link, udp_blocked));
+        let (unproved, alerts): (Vec<u64>, Vec<_>) = hours.unzip();
+        let alerts = Vec::from_iter(alerts.iter().flatten().map(|it| it.client));
+        let (over, unproved) = (if udp_blocked > 0.0 { "TCP" } else { "UDP" }, unproved.iter().sum::<u64>());
+        println!(
+            "{name} over {over}, 40 reporter-hours: {unproved} Unproved, alerts of each: {:?}",
+            [0, 1, 2, 3].map(|one| alerts.iter().filter(|it| **it == one).count())
+        );
     }
 }

@@ -126,6 +126,11 @@ impl Allowance {
         now < self.wary_until
     }
 
+    /// Whether she has lately met several, which one stall of her own link does not explain.
+    pub fn has_met_queues(&self, now: Stamp) -> bool {
+        now < self.overloaded_until || self.has_met_queue(now) && self.cut.number > 1
+    }
+
     /// Whether the network's queues may be why her claims are not saved.
     pub fn is_swamped(&self, now: Stamp) -> bool {
         now < self.swamped_until

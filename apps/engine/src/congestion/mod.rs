@@ -11,6 +11,7 @@ pub mod pacer;
 pub mod path;
 mod policer;
 mod resends;
+pub mod reserve;
 mod size;
 pub mod slack;
 pub mod slowness;

@@ -212,7 +212,8 @@ impl Core {
         };
         let session = self.session.get_or_insert_with(|| {
             let (key, nonce) = (profile.identity.public(), turn.shared.random.random());
-            let record = alibi_records::receipts::Session::start(key, nonce, open_shards, profile.story.clone());
+            let record = alibi_records::receipts::Session::start(key, nonce, open_shards, profile.story.clone())
+                .with_all_clears();
             Session::new(alibi_records::receipts::Session {
                 item: profile.item,
                 first_day: profile.item.map(|_| profile.first_day),

@@ -36,7 +36,7 @@ impl Core {
             }
             self.outbox.send(circuit, riding, &mut self.traffic.allowance, turn)
         });
-        if closing && idle && self.outbox.is_empty() {
+        if closing && self.is_idle() {
             self.circuits.close_all();
             self.phase = Phase::Closed;
             turn.tell(Event::Closed);

@@ -38,19 +38,19 @@ impl Core {
 
     fn handle(&mut self, id: LinkId, event: WireEvent, turn: &mut Turn) {
         let circuit = &mut self.circuits[id];
-        if let WireEvent::Probed { outcome, .. } | WireEvent::Finished { outcome, .. } = event
-            && let (Err(Flaw::TimedOut | Flaw::NoEcho), Some(proving)) = (outcome, &mut circuit.proving)
-        {
-            proving.lookout.overdue();
-        }
-        if let WireEvent::Pong { hop: 0, rtt } | WireEvent::LatePong { hop: 0, rtt } = event
-            && let Some(proving) = &mut circuit.proving
-        {
-            let least = self.progress.chooser().and_then(|it| it.least_ping(&circuit.relays[0]));
-            proving.lookout.entry_answered(micros(rtt.saturating_sub(least.unwrap_or_default())));
+        let is_lookouts = match (&event, &mut circuit.proving) {
+            (WireEvent::Probed { trip, .. }, Some(proving)) => proving.lookout.probe_ended(*trip),
+            _ => false,
+        };
+        if let WireEvent::Probed { trip, outcome: Ok(timings) } = event {
+            circuit.watch(timings, turn.now);
+            if let Some(proving) =
+                circuit.proving.as_mut().filter(|it| it.course.terms().judge(&timings, 0).is_proved())
+            {
+                proving.lookout.in_time(trip, 1, turn.now);
+            }
         }
         match event {
-            WireEvent::Control(_) | WireEvent::Pong { .. } | WireEvent::Crowded { .. } if circuit.lingers() => {}
             WireEvent::Ready { welcome } => {
                 let Welcome { record, date_s, is_ailing, credential, services } = Welcome::decode(&welcome);
                 if let Some(new) = credential.filter(|new| self.credential.replace(*new) != Some(*new)) {
@@ -94,26 +94,12 @@ impl Core {
                 self.pace_by(id, trip, outcome, passage, turn.now);
                 self.finished(id, trip, outcome.map(|timings| (timings, left_us)), turn)
             }
-            WireEvent::Looked(timings) => {
-                if let Some(timings) = timings {
-                    circuit.health.heard_endpoint(turn.now);
-                    circuit.watch(timings, turn.now);
-                }
-                circuit.proving.iter_mut().for_each(|proving| proving.lookout.looked(timings.is_some()));
-            }
-            WireEvent::LatePong { .. } => {}
             // The circuit's health has its own timer for those, and the close that follows says more.
             WireEvent::Probed { outcome: Err(Flaw::TimedOut | Flaw::Closed), .. } => {}
-            // Looking for a shift must not slow her on other circuits.
-            WireEvent::Probed { trip, outcome: Ok(timings) }
-                if circuit.proving.as_ref().is_some_and(|it| it.lookout.probe == Some(trip)) =>
-            {
-                circuit.health.heard_endpoint(turn.now);
-                circuit.watch(timings, turn.now);
-            }
+            // Watching one circuit must not slow her on the others.
+            WireEvent::Probed { .. } if is_lookouts => circuit.health.heard_endpoint(turn.now),
             WireEvent::Probed { outcome, .. } => {
                 let timings = outcome.ok();
-                timings.into_iter().for_each(|timings| circuit.watch(timings, turn.now));
                 circuit.health.heard_endpoint(turn.now);
                 self.progress.chooser().into_iter().for_each(|chooser| chooser.suspects.clear(&circuit.relays));
                 if let (Some(timings), Some(proving)) = (timings, &circuit.proving) {
@@ -318,7 +304,7 @@ impl Core {
             let (any_heard, circuit) = (self.traffic.any_heard(turn.now), &mut self.circuits[id]);
             if let Some(hop) = circuit.probe(any_heard, self.traffic.lateness.get(), &mut self.traffic.allowance, turn)
             {
-                circuit.give_up(turn.now);
+                circuit.wire.close();
                 self.closed(id, &Ending::Hop { hop, cause: Cause::Silent }, turn);
             } else if let Some(hop) = circuit.health.suspect() {
                 self.suspect(id, hop, turn);

@@ -21,10 +21,10 @@ mod questions;
 mod resting;
 mod rhythm;
 mod run;
-mod shifts;
 mod state;
 mod tcp;
 #[cfg(test)]
 mod tests;
+mod watching;
 
 pub use self::state::Core;

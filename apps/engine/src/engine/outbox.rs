@@ -243,10 +243,16 @@ impl Outbox {
         self.queue(Signed::new(count, Vec::new()), turn);
     }
 
-    /// Sends a shift ahead of all else.
-    pub fn alert(&mut self, shift: SignedClaim, turn: &mut Turn) {
-        self.queue(Signed::new(shift, Vec::new()), turn);
+    pub fn all_clear(&mut self, all_clear: SignedClaim, turn: &mut Turn) {
+        self.queue(Signed::new(all_clear, Vec::new()), turn);
+    }
+
+    /// Sends a shift or an outage ahead of all else.
+    pub fn alert(&mut self, word: SignedClaim, turn: &mut Turn) {
+        self.queue(Signed::new(word, Vec::new()), turn);
         self.queued.rotate_right(1);
+        // Its wait is its circuit's fault, and no sign that the log is behind.
+        self.queued[0].since = None;
     }
 
     fn queue(&mut self, signed: Signed, turn: &mut Turn) {

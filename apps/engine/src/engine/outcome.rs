@@ -15,8 +15,9 @@ use crate::attempt::{Flight, Left};
 use crate::congestion::slack::slack_us;
 use crate::routing::chooser::Ending;
 use crate::routing::circuit::{Circuit, Role};
+use crate::routing::lookout::Doubt;
 use crate::routing::standby;
-use crate::turn::{Action, Turn, Wiring};
+use crate::turn::{Action, Turn, Wiring, time};
 
 impl Core {
     pub(super) fn payload_sent(&mut self, id: LinkId, trip: Trip, at: Stamp, turn: &mut Turn) {
@@ -137,17 +138,25 @@ impl Core {
         let (tag, claim, replied, was_counted) = (attempt.offer.tag, owed.id(), owed.replied(), owed.is_counted());
         self.learn_from(id, outcome.map(|(timings, _)| timings), cells, owed.is_spoiled(), turn);
 
-        let Circuit { proving: Some(proving), endpoint, .. } = &mut self.circuits[id] else { return };
+        let Circuit { proving: Some(proving), endpoint, wire, .. } = &mut self.circuits[id] else { return };
         let timed = owed.finish(&proving.course, settled, cells, &self.leases, &mut self.counts, turn.now);
         let (verdict, timings) = (timed.verdict(), timed.timings());
         let mark = Mark { id: claim, tag, cells, counted: !verdict.is_proved() };
         self.outbox.push(timed, mark, replied.unwrap_or(turn.now), first_payload.at_least_since(attempt.offered));
+        let is_bulk = attempt.is_bulk();
+        if !verdict.is_proved() && !proving.course.is_anyway() {
+            let late = time(timings.map_or(0, |timings| timings.rtt_us.saturating_sub(proving.least_rtt_us)));
+            let doubt = Doubt::new(claim.seq, wire.next_trip(), if is_bulk { cells } else { 1 }, late, turn.now);
+            proving.lookout.unproved(doubt, turn.now);
+        }
         if verdict.is_proved() {
             proving.service.proved += 1;
             if self.profile.item.is_some() {
                 self.questions.anchors.extend(proving.course.anchors().iter().flat_map(KeyStart::behind));
             }
             proving.lookout.proved(claim.seq);
+            proving.lookout.in_time(trip, cells, turn.now);
+            self.reserve.piece_proved(if is_bulk { cells } else { 0 });
             self.pause.proved();
             self.traffic.lateness.in_time();
             self.prospects.proved(*endpoint);
@@ -159,8 +168,6 @@ impl Core {
             turn.tell(Event::Counted { tag });
         }
 
-        // Bulk is slow through her own queue, and would be on any circuit.
-        let is_bulk = attempt.is_bulk();
         let wanted = replied.is_none() && !self.offers.are_abandoned;
         let again = attempt.again(first_payload, proving.memory, turn.now).filter(|_| wanted);
         let retry = again.as_ref().map(|attempt| attempt.offer.tag);
@@ -169,6 +176,7 @@ impl Core {
         if !verdict.is_proved() || self.counts.has_stopped(&self.circuits[id].relays) {
             self.heed_counts(turn);
         }
+        // Bulk is slow through her own queue, and would be on any circuit.
         if !is_bulk && let Some(slow) = standby::too_slow(&mut self.circuits, self.traffic.own_link.slow_circuits, turn)
         {
             self.traffic.own_link.slow_circuits += 1;

@@ -9,7 +9,7 @@ use alibi_onion::LinkId;
 use alibi_protocol::advice::Purpose;
 use alibi_prover::{Counts, Leases, Session};
 use alibi_records::credential::Credential;
-use alibi_records::receipts::{ClaimId, Day, ItemTag, NotSaved};
+use alibi_records::receipts::{Day, ItemTag, NotSaved};
 use alibi_records::word::KeyStart;
 use serde::de::DeserializeOwned;
 
@@ -17,6 +17,7 @@ use super::calls::Calls;
 use super::offers::Offers;
 use super::outbox::Outbox;
 use crate::attempt::PATIENCE;
+use crate::congestion::reserve::Reserve;
 use crate::congestion::traffic::Traffic;
 use crate::routing::circuit::Role;
 use crate::routing::circuits::Circuits;
@@ -53,13 +54,12 @@ pub struct Core {
     /// It starts with the first payload circuit, since it names a log shard.
     pub(super) session: Option<Session>,
     pub(super) counts: Counts,
-    /// The round trip that was to come next when she last signed a shift.
-    pub(super) shifted_before: Option<ClaimId>,
 
     pub(super) offers: Offers,
     pub(super) outbox: Outbox,
     pub(super) questions: Questions,
     pub(super) traffic: Traffic,
+    pub(super) reserve: Reserve,
 
     pub(super) circuits: Circuits,
     pub(super) dialer: Dialer,
@@ -155,11 +155,11 @@ impl Core {
                 profile.max_unproved.or((profile.purpose == Purpose::SendAnyway).then_some(u32::MAX)),
                 profile.stop_after,
             ),
-            shifted_before: None,
             offers: Offers::default(),
             outbox: Outbox::new(kept),
             questions: Questions::default(),
             traffic: Traffic::new(&profile.identity.public(), now),
+            reserve: Reserve::default(),
             circuits: Circuits::default(),
             dialer,
             way: Way::default(),
@@ -190,9 +190,9 @@ impl Core {
         self.phase == Phase::Closed
     }
 
-    /// Whether every offer so far was refused or has its receipt saved.
+    /// Whether every offer so far was refused or has its receipt saved, with any all-clear.
     pub fn is_idle(&self) -> bool {
-        !self.has_round_trips() && self.outbox.is_empty()
+        !self.has_round_trips() && self.outbox.is_empty() && !self.is_clearing()
     }
 
     /// Whether a turn could send payload, so that what her home's other commands have written must be looked at first.

@@ -291,26 +291,7 @@ impl Circuit {
 
     /// Whether its lookout has yet to learn if it stays late.
     pub fn is_watched(&self) -> bool {
-        self.is_open() && self.proving.as_ref().is_some_and(|proving| proving.lookout.is_looking()) || self.lingers()
-    }
-
-    /// Whether its probes wait for cues, and so never leave once it has turned very slow.
-    pub fn is_cued(&self) -> bool {
-        !self.wire.cue_time().is_zero()
-    }
-
-    /// Whether it is gone for all but its lookout.
-    pub fn lingers(&self) -> bool {
-        self.role == Role::Gone && self.proving.is_some() && self.wire.is_open()
-    }
-
-    /// Ends one that is taken for dead. Over TCP only a reset keeps her kernel from sending what it holds.
-    pub fn give_up(&mut self, now: Stamp) {
-        if self.link() == Link::Udp && self.proving.as_mut().is_some_and(|proving| proving.lookout.left_for_dead()) {
-            self.wire.give_up(now);
-        } else {
-            self.wire.close();
-        }
+        self.is_open() && self.proving.as_ref().is_some_and(|proving| proving.lookout.is_looking())
     }
 
     /// Shows its lookout a probe's or round trip's times, whatever its role.
@@ -318,9 +299,7 @@ impl Circuit {
         if let Some(proving) = &mut self.proving
             && let Some(slack_us) = slack_us(&proving.course, &timings)
         {
-            let late_stage =
-                proving.course.terms().tightest(&timings).filter(|(_, us)| *us < 0).map(|(stage, _)| stage);
-            proving.lookout.timed(timings.stages, slack_us, late_stage, self.health.slack, now);
+            proving.lookout.timed(timings.stages, slack_us, self.health.slack, now);
         }
     }
 

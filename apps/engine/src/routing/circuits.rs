@@ -72,7 +72,7 @@ impl Circuits {
     }
 
     pub fn drop_gone(&mut self, turn: &mut Turn) {
-        let is_over = |circuit: &Circuit| circuit.role == Role::Gone && !circuit.lingers();
+        let is_over = |circuit: &Circuit| circuit.role == Role::Gone;
         self.iter().filter(|circuit| is_over(circuit)).for_each(|gone| turn.forget(gone.id()));
         self.0.retain(|circuit| !is_over(circuit) || circuit.has_flights());
     }

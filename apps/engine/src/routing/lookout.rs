@@ -1,100 +1,98 @@
-//! Telling a lasting shift in a stage's time from a stall.
+//! Watching a circuit after an Unproved round trip, for its all-clear or a lasting shift.
 //!
-//! **The rule.** A stage has shifted if every time of the circuit, through six looks over three seconds, missed its limit by
-//! more than jitter explains. A stall holds only the packets that meet it, so some look gets through. A longer way holds all.
-//!
-//! Receipts cannot show the difference. Either cause leaves a few late ones, and then the client sends no more payload on that
-//! circuit. So she goes on probing it, even after she has left it, and signs what she finds. See `journal/shifts.md`.
+//! A stall holds only the packets that meet it, and a longer way holds all. Receipts cannot show the difference, since after
+//! either she sends no more payload on that circuit. So she probes it, even once she has left it, and signs what she finds.
+//! An Unproved round trip raises an alert unless she signs its all-clear. Whatever fails here can therefore only add alerts.
+//! A circuit can also be held up so that no payload leaves, as under `echo`, or no round trip ends. She then signs an outage.
+//! See `journal/all-clear.md`.
 
 use std::time::Duration;
 
 use alibi_base::Stamp;
 use alibi_onion::client::Trip;
 use alibi_proof::StageTimes;
-use alibi_records::receipts::Shift;
+use alibi_records::receipts::{AllClear, MAX_CLAIMS, Shift};
 
-use crate::congestion::allowance::Allowance;
+use crate::congestion::reserve::Price;
 use crate::congestion::slack::Slack;
 use crate::turn::Turn;
 
-const LOOKS: u8 = 6;
-/// No ordinary stall covers two looks.
-const GAP: Duration = Duration::from_millis(600);
+/// Between the probes of a steady delay. No ordinary stall covers two.
+const GAP: Duration = Duration::from_millis(500);
+/// Between any others.
+const SLOW_GAP: Duration = Duration::from_secs(1);
+/// The next round trip, or a probe that the circuit's health needs, usually clears it by then.
+const FIRST_GAP: Duration = Duration::from_millis(300);
+/// By then a stall is over, or a passing queue has drained.
+const DRAINED: Duration = Duration::from_secs(2);
+/// The probes for a piece are spread over this time.
+const PIECE_TIME: Duration = Duration::from_millis(1_200);
+/// On a lossy link, round trips share their all-clears.
+const BETWEEN_ALL_CLEARS: Duration = Duration::from_secs(1);
+/// So many late answers in a row, a gap apart, are a shift.
+const LOOKS: u8 = 7;
 /// A circuit that answers none of so many probes in a row is silent, which is no shift.
-const MOST_UNANSWERED: u8 = 4;
-/// Once a circuit has slowed by this much, its cues and echoes come after it has given up on them.
-const FAR_US: u32 = 200_000;
-/// So that each answer is another look, although they overlap.
-const FAR_GAP: Duration = Duration::from_millis(650);
-/// A diversion may begin with a gap, which swallows the looks that meet it. So a dead circuit's is repeated, for about 10 s.
-const REPEATS: u8 = 4;
-const REPEAT_GAP: Duration = Duration::from_secs(2);
-/// A long way has jitter of its own: up to one part in so many of the time that it adds.
-const FAR_JITTER_PARTS: u32 = 4;
-/// Probes are given up soon after this, under either timing.
-const TOO_SLOW_FOR_PROBES_US: u32 = 1_000_000;
-/// What jitter may add to a stage that does not have her own link in it.
-const BACKBONE_REACH_US: u32 = 10_000;
+const MOST_UNANSWERED: u8 = 3;
 
 #[derive(Default)]
 pub struct Lookout {
     /// Each stage's least time.
     usual: Option<StageTimes>,
-    /// The first round trip since the circuit's latest Proved one. `None` until it has carried payload, or taken over.
+    /// The first round trip since the circuit's latest Proved one. `None` until it has carried payload.
     from_seq: Option<u64>,
+    doubts: Vec<Doubt>,
+    /// The round trips that are cleared, and when their all-clear may be signed.
+    cleared: Vec<u64>,
+    sign_at: Stamp,
+    outage: Outage,
     spell: Option<Box<Spell>>,
-    /// Its own latest.
-    pub probe: Option<Trip>,
-    far: Far,
+    /// Its own probes that are under way.
+    probes: Vec<Trip>,
+    /// When an answer in time was first wanted, since none was.
+    began: Stamp,
+    probe_at: Stamp,
 }
 
-/// Looks at a circuit that is too slow for probes. It gets one, and more only while their times agree, as no overload's do.
-#[derive(Default)]
-struct Far {
-    /// Whether it has had that one since the circuit was last in time.
-    has_begun: bool,
-    allowed: u8,
-    awaited: u8,
-    next_at: Stamp,
-    /// How late the entry has answered since then. Every silence has it pinged.
-    entry_us: Option<u32>,
-    /// How often a look was repeated since the circuit was taken for dead.
-    repeats: Option<u8>,
+/// An Unproved round trip that may yet be cleared.
+pub struct Doubt {
+    seq: u64,
+    /// Only what began after it had ended shows anything.
+    from_trip: Trip,
+    /// The cells that must come back in time, and how many have.
+    cells: u32,
+    shown: u32,
+    until: Stamp,
 }
 
-impl Far {
-    /// A longer way lengthens one link, so the entry's answer has all of its delay or none. An overload's queues are at every link.
-    fn is_at_one_link(&self, added_us: u32, slack: Slack) -> bool {
-        let none_us = BACKBONE_REACH_US.max(slack.reach_us() as u32);
-        added_us > FAR_US
-            && self.entry_us.is_some_and(|us| us <= none_us || us.abs_diff(added_us) <= added_us / FAR_JITTER_PARTS)
-    }
-
-    /// How far two times may differ and still agree, if so much is added to them.
-    fn alike_us(&self, added_us: u32, slack: Slack) -> u32 {
-        let its_own_us = if self.is_at_one_link(added_us, slack) { added_us / FAR_JITTER_PARTS } else { 0 };
-        its_own_us.max(slack.reach_us() as u32)
-    }
+#[derive(Default, PartialEq)]
+enum Outage {
+    #[default]
+    None,
+    /// It is one, unless an answer is in time by then.
+    At(Stamp),
+    Told,
 }
 
-/// Times in a row that were all too late.
+/// Times in a row that were all later than jitter explains.
 struct Spell {
     /// As it was when the spell began, lest the shift come to pass for jitter.
     slack: Slack,
-    /// What the latest two had to spare.
-    recent_us: [Option<i32>; 2],
-    /// How much longer than usual the latest was.
-    added_us: u32,
-    /// Whether any time was like one of the two before it, and how many since were not. One may have met a stall.
-    was_alike: bool,
-    unlike: u8,
     least: StageTimes,
     looks: u8,
     /// An answer from then on is another look.
     look_at: Stamp,
-    probe_at: Stamp,
     unanswered: u8,
+    /// What the latest had to spare, and whether that was like the one before, as an overload's times are not.
+    slack_us: i32,
+    is_steady: bool,
     is_told: bool,
+}
+
+impl Doubt {
+    /// The time by which it was `late` has been spent already.
+    pub fn new(seq: u64, from_trip: Trip, cells: u32, late: Duration, now: Stamp) -> Self {
+        Self { seq, from_trip, cells, shown: 0, until: now + AllClear::SHOWN_WITHIN.saturating_sub(late) }
+    }
 }
 
 impl Lookout {
@@ -106,161 +104,140 @@ impl Lookout {
         self.from_seq = self.from_seq.max(Some(seq + 1));
     }
 
-    /// Takes the times of a probe or a round trip, what it had to spare, the stage that missed its limit by most, and what the
-    /// circuit usually has.
-    pub fn timed(&mut self, times: StageTimes, slack_us: i32, late_stage: Option<usize>, slack: Slack, now: Stamp) {
-        let usual = self.usual.get_or_insert(times);
-        lower(usual, &times);
-        let usual = *usual;
-        let added_to = |stage: usize| times[stage] - usual[stage];
-        // Her link's jitter explains nothing in a later stage.
-        let is_late_further_on = late_stage.is_some_and(|stage| stage > 0 && added_to(stage) > BACKBONE_REACH_US);
-        if !is_late_further_on && !self.spell.as_ref().map_or(slack, |spell| spell.slack).is_surprise(slack_us) {
-            self.spell = None;
-            self.far = Far { awaited: self.far.awaited, next_at: self.far.next_at, ..Far::default() };
-            return;
+    pub fn unproved(&mut self, doubt: Doubt, now: Stamp) {
+        self.begin(now);
+        self.doubts.push(doubt);
+    }
+
+    /// Takes word that the circuit is unfit while she has round trips to make.
+    pub fn holds_up(&mut self, now: Stamp) {
+        if self.outage == Outage::None {
+            self.begin(now);
+            self.outage = Outage::At(now + AllClear::AWAITED_FOR);
         }
-        let added_us = (0..times.len()).map(added_to).sum();
-        if added_us > FAR_US {
-            self.overdue();
+    }
+
+    fn begin(&mut self, now: Stamp) {
+        if self.wanted_cells().is_none() {
+            (self.began, self.probe_at) = (now, now + FIRST_GAP);
+        }
+    }
+
+    /// The most cells that must come back in time, lest there be an alert.
+    fn wanted_cells(&self) -> Option<u32> {
+        self.doubts.iter().map(|doubt| doubt.cells).chain(matches!(self.outage, Outage::At(_)).then_some(1)).max()
+    }
+
+    /// Gives each outage once. A circuit that `is_dead` will not answer.
+    pub fn take_outage(&mut self, is_dead: bool, turn: &mut Turn) -> bool {
+        let is_due = matches!(self.outage, Outage::At(at) if is_dead || turn.reached(at));
+        if is_due {
+            self.outage = Outage::Told;
+        }
+        is_due
+    }
+
+    /// Takes a probe or a round trip, of so many cells, whose times were within all the limits.
+    pub fn in_time(&mut self, trip: Trip, cells: u32, now: Stamp) {
+        self.outage = Outage::None;
+        let cleared = self.doubts.extract_if(.., |doubt| {
+            doubt.shown += if trip >= doubt.from_trip && now <= doubt.until { cells } else { 0 };
+            doubt.shown >= doubt.cells
+        });
+        self.cleared.extend(cleared.map(|doubt| doubt.seq));
+    }
+
+    /// Takes the times of a probe or a round trip, what it had to spare, and what the circuit usually has.
+    pub fn timed(&mut self, times: StageTimes, slack_us: i32, slack: Slack, now: Stamp) {
+        lower(self.usual.get_or_insert(times), &times);
+        if !self.spell.as_ref().map_or(slack, |spell| spell.slack).is_surprise(slack_us) {
+            self.spell = None;
+            return;
         }
         let begin = || Spell {
             slack,
-            recent_us: [None; 2],
-            added_us,
-            was_alike: false,
-            unlike: 0,
             least: times,
             looks: 0,
             look_at: now,
-            probe_at: now,
             unanswered: 0,
+            slack_us,
+            is_steady: false,
             is_told: false,
         };
         let spell = self.spell.get_or_insert_with(|| begin().into());
-        let alike_us = self.far.alike_us(added_us, slack);
-        let is_alike = |before_us: i32| before_us.abs_diff(slack_us) <= alike_us;
-        let is_alike = spell.recent_us.into_iter().flatten().any(is_alike);
-        (spell.recent_us, spell.was_alike) = ([Some(slack_us), spell.recent_us[0]], spell.was_alike || is_alike);
-        // A node that wakes answers every repeat at once, and that is one time.
-        let is_another = self.far.repeats <= Some(0) || spell.look_at <= now;
-        spell.unlike = if is_alike { 0 } else { spell.unlike.saturating_add(is_another.into()) };
-        spell.added_us = added_us;
         lower(&mut spell.least, &times);
+        let is_alike =
+            std::mem::replace(&mut spell.slack_us, slack_us).abs_diff(slack_us) <= spell.slack.reach_us() as u32;
+        spell.is_steady = is_alike && spell.looks > 0;
         if spell.look_at <= now && spell.looks < LOOKS {
             // The first look may have met a stall in another stage, or only part of the shift.
             if spell.looks == 1 {
                 spell.least = times;
             }
-            (spell.looks, spell.look_at, spell.probe_at, spell.unanswered) = (spell.looks + 1, now + GAP, now + GAP, 0);
+            (spell.looks, spell.look_at, spell.unanswered) = (spell.looks + 1, now + GAP, 0);
+            if self.wanted_cells().is_none() {
+                self.probe_at = now + GAP;
+            }
         }
     }
 
-    /// Takes word that an answer took too long to be timed, or never came.
-    pub fn overdue(&mut self) {
-        if self.from_seq.is_some() && !std::mem::replace(&mut self.far.has_begun, true) {
-            self.far.allowed = 1;
-        }
+    /// Whether an all-clear or an outage may yet come of it.
+    pub fn is_clearing(&self) -> bool {
+        self.wanted_cells().is_some() || !self.cleared.is_empty()
     }
 
-    /// The latest two times are compared again, since they may have come first.
-    pub fn entry_answered(&mut self, late_us: u32) {
-        let was_too_slow = self.is_entry_too_slow();
-        self.far.entry_us = self.from_seq.and(Some(late_us));
-        if let Some(spell) = &mut self.spell
-            && let [Some(latest_us), Some(before_us)] = spell.recent_us
-            && latest_us.abs_diff(before_us) <= self.far.alike_us(spell.added_us, spell.slack)
-        {
-            (spell.was_alike, spell.unlike) = (true, 0);
-        }
-        if self.is_entry_too_slow() && !was_too_slow && !self.is_looking_far() && !self.is_told() {
-            self.far.allowed = 1;
-        }
-    }
-
-    fn is_entry_too_slow(&self) -> bool {
-        self.far.entry_us > Some(TOO_SLOW_FOR_PROBES_US)
-    }
-
-    fn is_told(&self) -> bool {
-        self.spell.as_ref().is_some_and(|spell| spell.is_told)
-    }
-
-    /// Takes word that the circuit is taken for dead, and returns whether it must stay open, in case it is only slow.
-    pub fn left_for_dead(&mut self) -> bool {
-        self.far.has_begun = self.far.awaited > 0 || self.is_told();
-        self.far.repeats.get_or_insert(0);
-        self.overdue();
-        self.is_looking_far()
-    }
-
-    pub fn is_looking_far(&self) -> bool {
-        self.far.allowed + self.far.awaited > 0
-    }
-
-    /// A circuit that `can_probe` need not, unless the answers would come too late.
-    pub fn may_look_far(&mut self, can_probe: bool, turn: &mut Turn) -> bool {
-        let is_waiting = self.far.allowed == 0 && self.far.awaited > 0 && !self.is_told();
-        if let Some(repeats @ ..REPEATS) = self.far.repeats
-            && is_waiting
-            && turn.reached(self.far.next_at + REPEAT_GAP)
-        {
-            (self.far.allowed, self.far.repeats) = (1, Some(repeats + 1));
-        }
-        self.far.allowed *= u8::from(!can_probe || self.is_entry_too_slow());
-        self.far.allowed > 0 && turn.reached(self.far.next_at)
-    }
-
-    pub fn looking_far(&mut self, has_left: bool, turn: &mut Turn) {
-        let Far { allowed, awaited, next_at, .. } = &mut self.far;
-        (*allowed, *awaited, *next_at) = (*allowed - 1, *awaited + u8::from(has_left), turn.after(FAR_GAP));
-    }
-
-    /// Takes the end of such a look, after its times.
-    pub fn looked(&mut self, is_answered: bool) {
-        self.far.awaited -= 1;
-        let spell = self.spell.as_ref().filter(|spell| !spell.is_told);
-        self.far.allowed = match spell.map(|spell| spell.unlike) {
-            Some(_) if !is_answered => self.far.allowed,
-            Some(0) => MOST_UNANSWERED,
-            Some(1) if spell.is_some_and(|it| self.far.is_at_one_link(it.added_us, it.slack)) => MOST_UNANSWERED,
-            // The first time may have met only a part of the shift.
-            Some(1 | 2) => 1,
-            _ => 0,
-        };
-    }
-
-    /// Whether the circuit must stay open for more looks.
+    /// Whether the circuit must stay open for more probes.
     pub fn is_looking(&self) -> bool {
-        self.is_probing() || self.is_looking_far()
+        self.is_clearing() || self.may_be_shift()
     }
 
-    fn is_probing(&self) -> bool {
-        self.from_seq.is_some()
-            && self.spell.as_ref().is_some_and(|spell| !spell.is_told && spell.unanswered <= MOST_UNANSWERED)
+    fn may_be_shift(&self) -> bool {
+        self.from_seq.is_some() && self.spell.as_ref().is_some_and(|it| !it.is_told && it.unanswered <= MOST_UNANSWERED)
     }
 
-    /// A detour passes for a queue, and new circuits then use up the allowance. So a steady delay is probed without it.
-    /// One that keeps changing may be an overload, and adds nothing to the probes of a circuit that `is_doubted`.
-    pub fn may_probe(&self, is_doubted: bool, allowance: &mut Allowance, turn: &mut Turn) -> bool {
-        self.spell.as_ref().filter(|spell| self.is_probing() && turn.reached(spell.probe_at)).is_some_and(|spell| {
-            let is_likely = spell.was_alike || !is_doubted || self.far.is_at_one_link(spell.added_us, spell.slack);
-            let is_steady = spell.unlike < 2 && spell.unanswered < 2 && is_likely;
-            is_steady || !is_doubted && allowance.take(turn)
-        })
+    /// Whether a probe is due, and its price. A circuit that `is_unfit` gets probes anyway, except in quiet time.
+    pub fn probe_due(&mut self, is_unfit: bool, has_met_queues: bool, turn: &mut Turn) -> Option<Price> {
+        self.doubts.retain(|doubt| !turn.reached(doubt.until));
+        let (cells, may_be_shift) = (self.wanted_cells(), self.may_be_shift());
+        (cells.is_some() || may_be_shift).then(|| turn.reached(self.probe_at)).filter(|is_due| *is_due)?;
+        // A longer way adds the same to each answer, and an overload does not.
+        let is_steady = self.spell.as_ref().is_some_and(|spell| spell.is_steady && spell.unanswered == 0);
+        let is_first_look = self.spell.as_ref().is_some_and(|spell| (spell.looks, spell.unanswered) == (1, 0));
+        let (gap, price) = match cells {
+            _ if is_steady && may_be_shift => (GAP, Some(Price::Usual)),
+            None => (GAP, (is_first_look && !is_unfit).then_some(Price::Usual)),
+            Some(cells @ 2..) if self.spell.is_none() && !is_unfit => (GAP.min(PIECE_TIME / cells), Some(Price::Usual)),
+            Some(_) if !is_unfit => (SLOW_GAP, Some(Price::Usual)),
+            // In an overload even one from each client does harm.
+            Some(_) => (SLOW_GAP, (!has_met_queues && turn.reached(self.began + DRAINED)).then_some(Price::High)),
+        };
+        self.probe_at = turn.after(gap);
+        self.spell.iter_mut().for_each(|spell| spell.unanswered = spell.unanswered.saturating_add(1));
+        price
     }
 
-    pub fn probing(&mut self, probe: Option<Trip>, turn: &mut Turn) {
-        self.probe = probe;
-        if let Some(spell) = &mut self.spell {
-            (spell.probe_at, spell.unanswered) = (turn.after(GAP), spell.unanswered + 1);
+    pub fn probing(&mut self, probe: Option<Trip>) {
+        self.probes.extend(probe);
+    }
+
+    /// Takes the end of a probe, and returns whether that was one of its own.
+    pub fn probe_ended(&mut self, trip: Trip) -> bool {
+        self.probes.extract_if(.., |own| *own == trip).count() > 0
+    }
+
+    /// One that `is_urgent` waits for no others.
+    pub fn take_all_clear(&mut self, is_urgent: bool, turn: &mut Turn) -> Option<AllClear> {
+        if self.cleared.is_empty() || !is_urgent && self.cleared.len() < MAX_CLAIMS && !turn.reached(self.sign_at) {
+            return None;
         }
+        self.sign_at = turn.now + BETWEEN_ALL_CLEARS;
+        Some(AllClear { seqs: self.cleared.drain(..self.cleared.len().min(MAX_CLAIMS)).collect() })
     }
 
     /// Gives each shift once. The session has `sent` so many round trips.
     pub fn take_shift(&mut self, sent: u64) -> Option<Shift> {
         let spell = self.spell.as_mut().filter(|spell| spell.looks == LOOKS && !spell.is_told)?;
-        (spell.is_told, self.far.allowed) = (true, 0);
+        spell.is_told = true;
         let (usual, seqs) = (self.usual?, self.from_seq?..sent);
         let stage = (0..usual.len()).max_by_key(|&stage| spell.least[stage].saturating_sub(usual[stage]))?;
         Some(Shift { stage: stage as u8, before_us: usual[stage], during_us: spell.least[stage], seqs })
@@ -269,4 +246,28 @@ impl Lookout {
 
 fn lower(least: &mut StageTimes, times: &StageTimes) {
     least.iter_mut().zip(times.iter()).for_each(|(least_us, &us)| *least_us = us.min(*least_us));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn cleared(cells: u32, late_ms: u64, answers: &[(Trip, u32, u64)]) -> bool {
+        let (mut lookout, start, ms) = (Lookout::default(), Stamp::default(), Duration::from_millis);
+        lookout.unproved(Doubt::new(0, 10, cells, ms(late_ms), start), start);
+        answers.iter().for_each(|&(trip, cells, at_ms)| lookout.in_time(trip, cells, start + ms(at_ms)));
+        lookout.cleared == [0]
+    }
+
+    #[test]
+    fn only_an_answer_that_began_after_it_and_came_soon_clears_a_round_trip() {
+        assert!(cleared(1, 0, &[(10, 1, 3_000)]) && cleared(1, 2_000, &[(10, 1, 1_000)]));
+        assert!(!cleared(1, 0, &[(9, 1, 0)]) && !cleared(1, 0, &[(10, 1, 3_001)]));
+        assert!(!cleared(1, 2_000, &[(10, 1, 1_001)]));
+    }
+
+    #[test]
+    fn a_piece_takes_as_many_cells_as_it_had() {
+        assert!(cleared(30, 0, &[(10, 29, 0), (11, 1, 0)]) && !cleared(30, 0, &[(10, 28, 0), (11, 1, 0)]));
+    }
 }

@@ -7,7 +7,7 @@ pub mod dial;
 pub mod health;
 pub mod knock;
 pub mod listed;
-mod lookout;
+pub mod lookout;
 pub mod memories;
 pub mod pause;
 pub mod progress;

@@ -57,18 +57,11 @@ pub enum Event {
         trip: Trip,
         outcome: Result<Timings, Flaw>,
     },
-    /// A look's times, unless it went unanswered. They are by her own clock under either timing, and so are only advice.
-    Looked(Option<Timings>),
     /// A round trip is overdue, and so is the answer to the query about it. Or the first anchor has left two questions
     /// unanswered. The circuit may be dead.
     Unanswered,
     /// A relay answered a ping. Its word is all that this rests on, so it is advice and never proof.
     Pong {
-        hop: usize,
-        rtt: Duration,
-    },
-    /// The same, after another ping had left.
-    LatePong {
         hop: usize,
         rtt: Duration,
     },

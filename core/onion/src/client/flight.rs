@@ -81,13 +81,8 @@ impl CircuitState {
 }
 
 pub enum Cargo {
-    Payload {
-        request: Vec<u8>,
-        tag: u64,
-    },
+    Payload { request: Vec<u8>, tag: u64 },
     Probe,
-    /// A probe that waits for no cue or echo.
-    Look,
 }
 
 /// What a flight is waiting for, and so what it does when it has waited too long.
@@ -164,11 +159,7 @@ impl Flight {
     }
 
     pub fn is_probe(&self) -> bool {
-        matches!(self.cargo, Cargo::Probe | Cargo::Look)
-    }
-
-    pub fn is_look(&self) -> bool {
-        matches!(self.cargo, Cargo::Look)
+        matches!(self.cargo, Cargo::Probe)
     }
 
     pub fn may_send(&self, shared: &CircuitState) -> bool {
@@ -272,7 +263,6 @@ impl Flight {
             (self.out.arrived, self.back.arrived) = (self.cells as u32, self.back.arrived + 1);
         }
         if chunk.index == 0
-            && !self.is_look()
             && self.flaw.is_none()
             && let Some(rtt_us @ ..LONGEST_PAIR_US) = own_stage_us(now, self.pairs.sent[0].at, Turn::held(held.hold_us))
         {
@@ -298,7 +288,7 @@ impl Flight {
     }
 
     fn await_echo(&mut self, cell: Arrival, gap: Duration, shared: &mut CircuitState) {
-        if let Some(echo) = shared.echo.as_mut().filter(|_| self.flaw.is_none() && !self.is_look()) {
+        if let Some(echo) = shared.echo.as_mut().filter(|_| self.flaw.is_none()) {
             self.pairs.await_echo(cell, echo.next_number());
             echo.follow(cell.now, gap, self.reply.received().len(), self.reply.is_whole());
         }
@@ -377,11 +367,6 @@ impl Flight {
         }
     }
 
-    /// Gives a look another time to end at.
-    pub fn expire_at(&mut self, expires: Stamp) {
-        (self.due, self.expires) = (expires, expires);
-    }
-
     pub fn fail(&mut self, flaw: Flaw, shared: &mut CircuitState) {
         self.finish(Err(self.flaw.unwrap_or(flaw)), shared);
     }
@@ -422,7 +407,6 @@ impl Flight {
         if !std::mem::replace(&mut self.finished, true) {
             shared.events.push_back(match self.cargo {
                 Cargo::Probe => Event::Probed { trip, outcome },
-                Cargo::Look => Event::Looked(outcome.ok()),
                 Cargo::Payload { .. } => {
                     Event::Finished { trip, outcome, left_us: self.left_us, passage: self.out.and_back(&self.back) }
                 }
@@ -447,7 +431,7 @@ impl Cargo {
     fn request(&self) -> &[u8] {
         match self {
             Self::Payload { request, .. } => request,
-            Self::Probe | Self::Look => &[],
+            Self::Probe => &[],
         }
     }
 }

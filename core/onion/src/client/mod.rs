@@ -69,9 +69,6 @@ pub struct ClientCircuit {
     /// When a cell must leave even if it is empty.
     confirm_by: Option<Stamp>,
     stop_due: Option<Stamp>,
-    /// Whether to tell it once, although no reply is awaited any more.
-    owes_stop: bool,
-    is_given_up: bool,
     last_sent: Stamp,
     prompt: bool,
     /// The packets that have left or come beside round trips and their questions, since that was last asked.
@@ -97,8 +94,6 @@ struct Ping {
     wanted: bool,
     /// The latest one's value, and when it left.
     sent: Option<(u32, Stamp)>,
-    /// The first that a later one replaced before it had an answer.
-    overdue: Option<(u32, Stamp)>,
 }
 
 impl ClientCircuit {
@@ -135,8 +130,6 @@ impl ClientCircuit {
             inbound: control::Inbound::default(),
             confirm_by: None,
             stop_due: None,
-            owes_stop: false,
-            is_given_up: false,
             last_sent: now,
             prompt: false,
             upkeep: 0,
@@ -158,6 +151,11 @@ impl ClientCircuit {
 
     fn is_over(&self) -> bool {
         matches!(self.state, State::Closing | State::Closed)
+    }
+
+    /// The number of the next round trip or probe.
+    pub fn next_trip(&self) -> Trip {
+        self.next_trip
     }
 
     /// Unfinished round trips and probes.
@@ -290,19 +288,9 @@ impl ClientCircuit {
         self.stop_payload();
     }
 
-    /// Ends its payload and its probes as closing would, but stays open for [looks](Self::look).
-    pub fn give_up(&mut self, now: Stamp) {
-        (self.owes_stop, self.stop_due) = (self.flights.iter().any(Flight::awaits_reply), Some(now));
-        (self.shared.payload_stopped, self.is_given_up) = (true, true);
-        self.each_flight(|flight, shared| match flight.is_look() {
-            true => flight.expire_at(now + transmit::LAST_LOOK_TIME),
-            false => flight.fail(Flaw::Closed, shared),
-        });
-    }
-
     /// When to tell the endpoint so, for as long as it may owe a reply.
     fn stop_due(&self) -> Option<Stamp> {
-        self.stop_due.filter(|_| self.owes_stop || self.flights.iter().any(Flight::awaits_reply))
+        self.stop_due.filter(|_| self.flights.iter().any(Flight::awaits_reply))
     }
 
     /// Drops a round trip of which no cell has left, with no event. Returns whether it was one.
@@ -518,12 +506,8 @@ impl ClientCircuit {
 
     fn note(&mut self, now: Stamp, hop: usize, note: Note) -> Option<()> {
         if let Note::Ping(value) = note {
-            let Ping { sent, overdue, .. } = &mut self.pings[hop];
-            let [rtt, late] = [sent, &mut *overdue]
-                .map(|ping| ping.take_if(|(ours, _)| *ours == value).map(|(_, left)| now.at_most_since(left)));
-            let event = rtt.map(|rtt| Event::Pong { hop, rtt }).or(late.map(|rtt| Event::LatePong { hop, rtt }))?;
-            *overdue = None;
-            self.shared.events.push_back(event);
+            let (_, left) = self.pings[hop].sent.take_if(|(ours, _)| *ours == value)?;
+            self.shared.events.push_back(Event::Pong { hop, rtt: now.at_most_since(left) });
         }
         if note == Note::Crowded {
             self.shared.events.push_back(Event::Crowded { hop });

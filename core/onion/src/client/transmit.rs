@@ -1,12 +1,9 @@
 //! What leaves a client's circuit, and in what order: requests, a question, and then whatever could not ride on them.
 
-use std::time::Duration;
-
 use alibi_base::Stamp;
-use alibi_proof::LONGEST_PAIR_US;
 use rand::Rng;
 
-use super::flight::{Cargo, Flight};
+use super::flight::Flight;
 use super::pairs::Departure;
 use super::{ClientCircuit, State};
 use crate::channel::Channel;
@@ -14,11 +11,7 @@ use crate::frame::{Draft, Frame};
 use crate::layer::{CELL, Note};
 use crate::link::{Onward, Signal};
 use crate::packet::{Cell, put};
-use crate::{CELL_BYTES, Outgoing, SendError};
-
-const LOOK_TIME: Duration = Duration::from_secs(5);
-/// A look holds up nothing on a circuit that is given up, so it waits for as long as any answer has a time.
-pub const LAST_LOOK_TIME: Duration = Duration::from_micros(LONGEST_PAIR_US as u64);
+use crate::{CELL_BYTES, Outgoing};
 
 /// A circuit's keys.
 pub struct Onion {
@@ -55,11 +48,6 @@ impl Onion {
 }
 
 impl ClientCircuit {
-    /// Starts a probe of a circuit that has turned too slow for its own timers. It ends as [`Looked`](super::Event::Looked).
-    pub fn look(&mut self, now: Stamp) -> Result<(), SendError> {
-        self.launch(Cargo::Look, now + if self.is_given_up { LAST_LOOK_TIME } else { LOOK_TIME }).map(drop)
-    }
-
     /// Hands out every packet that is due. The caller sends them after `now`.
     pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
         match (self.is_open() && self.onion.entry.link.is_some(), &self.shared.echo) {
@@ -104,14 +92,6 @@ impl ClientCircuit {
 
     /// Sends the request cells that have a cue, and then the question that is due, which rides on the last if it can.
     fn send_echoed(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
-        for at in 0..self.flights.len() {
-            if self.flights[at].is_look()
-                && self.flights[at].may_send(&self.shared)
-                && let Some((mut draft, tag)) = self.request_cell(at, Departure { at: now, cue_us: None })
-            {
-                self.send_draft(now, &mut draft, None, tag, out);
-            }
-        }
         let mut last = None;
         self.shared.echo.iter_mut().for_each(|echo| echo.freshen(now));
         for at in 0..self.flights.len() {
@@ -156,7 +136,6 @@ impl ClientCircuit {
     fn send_pings(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
         for (hop, ping) in self.pings.iter_mut().enumerate().filter(|(_, ping)| ping.wanted) {
             let value = self.rng.random();
-            ping.overdue = ping.overdue.filter(|(_, left)| now < *left + LOOK_TIME).or(ping.sent);
             (ping.wanted, ping.sent) = (false, Some((value, now)));
             self.onion.tell_relay(hop, Note::Ping(value), out);
         }
@@ -166,7 +145,7 @@ impl ClientCircuit {
         let asks: Vec<_> = self.flights.iter_mut().filter_map(|flight| flight.next_ask(&self.shared)).collect();
         // It goes alone, since an endpoint reads nothing past a frame that it lacks.
         if self.stop_due().is_some_and(|due| due <= now) {
-            (self.stop_due, self.owes_stop) = (Some(now + 2 * self.shared.timeout()), false);
+            self.stop_due = Some(now + 2 * self.shared.timeout());
             self.each_flight(|flight, shared| flight.lose_patience(now, shared));
             let mut draft = self.draft();
             draft.push(&Frame::Stop);

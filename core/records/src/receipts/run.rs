@@ -1,4 +1,4 @@
-//! What a client signs: the opening of a session, a run of claims, a lasting shift, an all-clear, or the count that closes it.
+//! What a client signs: the opening of a session, a run of claims, a word on a circuit, or the count that closes the session.
 
 use std::time::Duration;
 
@@ -49,6 +49,10 @@ pub enum Body {
     },
     Shift(Shift),
     AllClear(AllClear),
+    /// The circuit held up this round trip, or one under way, and gave no answer in time for [`AllClear::AWAITED_FOR`].
+    Outage {
+        seq: u64,
+    },
 }
 
 /// What the client measured of one round trip. The verdict is the log's to give.
@@ -107,6 +111,10 @@ impl Run {
         Self::with_body(client, context, Body::Shift(shift))
     }
 
+    pub fn outage(client: &Identity, context: Hash, seq: u64) -> Self {
+        Self::with_body(client, context, Body::Outage { seq })
+    }
+
     /// Signs an all-clear, under its circuit's context.
     pub fn all_clear(client: &Identity, context: Hash, all_clear: AllClear) -> Self {
         Self::with_body(client, context, Body::AllClear(all_clear))
@@ -144,7 +152,7 @@ impl Run {
                 (1..=MAX_CLAIMS).contains(&claims.len()) && claims.is_sorted_by(|a, b| a.seq < b.seq)
             }
             Body::AllClear(all_clear) => all_clear.is_well_formed(),
-            Body::Close { .. } | Body::Open { .. } | Body::Shift(_) => true,
+            Body::Close { .. } | Body::Open { .. } | Body::Shift(_) | Body::Outage { .. } => true,
         }
     }
 }
@@ -166,14 +174,14 @@ impl Body {
     pub fn claims(&self) -> &[Claim] {
         match self {
             Self::Claims(claims) => claims,
-            Self::Close { .. } | Self::Open { .. } | Self::Shift(_) | Self::AllClear(_) => &[],
+            _ => &[],
         }
     }
 
     pub fn claims_mut(&mut self) -> &mut [Claim] {
         match self {
             Self::Claims(claims) => claims,
-            Self::Close { .. } | Self::Open { .. } | Self::Shift(_) | Self::AllClear(_) => &mut [],
+            _ => &mut [],
         }
     }
 }

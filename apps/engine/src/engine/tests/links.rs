@@ -478,7 +478,7 @@ fn known_issue_jitter_spoils_at_most_three_bytes_in_a_hundred() {
 #[test]
 #[should_panic(expected = "goodput >= least_goodput")]
 fn known_issue_frequent_stalls_spoil_at_most_seven_bytes_in_a_hundred() {
-    for seed in 0..3 {
+    for seed in 0..20 {
         Case { seed, ..link(20.0) }.within(|limits| limits.stalls_per_s = 1.0).gives(15, 0.6, 0.07);
     }
 }

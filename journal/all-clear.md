@@ -1,0 +1,51 @@
+# Alerts by default, and the all-clear
+
+## The problem
+
+An alert needed answers from the diverted circuit ([shifts](shifts.md)). So the worst diversions, which hold packets for long or drop them, raised none. Each mend added more looks at dead circuits, and eight tests still failed.
+
+## The rule
+
+Every Unproved receipt raises an alert, unless the client signs an all-clear for it. Whatever fails in the client can then only add alerts.
+
+| Choice | Why |
+|---|---|
+| Only a signed all-clear clears. A later Proved receipt does not, by itself. | The log keeps no time of day. A desk that reads both at once cannot tell a proof 1 s later from one after a diversion of a minute. And a later number may have left before the trouble began. The client knows both, and signs one all-clear a second at most. |
+| A round trip's own lateness counts against the three seconds. | Otherwise a delay of 5 s that lasts 7 s would be cleared. |
+| A session's nonce says that its client signs all-clears. | Old receipts then raise nothing, at a new desk too, and no stored format changes. |
+| A circuit that holds up her round trips for 5 s is signed as an outage. | I had not expected to need this. Without it, eleven of the simulator's tests failed, of which six passed in 0.8.0. Under `echo` a late cue keeps all payload from leaving, so there is no Unproved receipt. |
+
+## The probes
+
+A bounded reserve was not enough: twelve probes from every client collapse a nearly full machine. These are the two worlds of `testing/sim/tests/overload.rs`, on seeds 3 and 4, which need about 0.89 and 0.16.
+False alerts are in 12 reporter-hours on tuning seeds, with outages signed after 3 s.
+
+| The probes | Proved after a burst | On a full machine | False alerts: Wi-Fi, mobile |
+|---|---|---|---|
+| None, and no new records | 0.96, 0.97 | 0.28, 0.32 | |
+| None, with the records | 0.94, 0.95 | 0.25, 0.29 | |
+| Every 0.5 s, without the records | 0.15, 0.11 | 0.00, 0.00 | |
+| The same with the records, but none once she is swamped, unless the delay is steady | 0.44, 0.50 | 0.00, 0.01 | |
+| Every 1 s unless the delay is steady, and charged to the allowance. An unfit circuit gets them from 1 s on, at four times the price. | 0.78, 0.84 | 0.06, 0.04 | |
+| The same from 2 s on | 0.88, 0.90 | 0.10, 0.20 | 0, 0 in 8 hours |
+| None for an unfit circuit | 0.92, 0.93 | 0.22, 0.27 | 12, 37 |
+| **Kept:** from 2 s on, only if she has met no more than one queue, and a first late answer is not called steady | 0.93, 0.94 | 0.24, 0.29 | 0, 7 |
+
+So the records cost about 2 points after a burst, and the probes 1 more. I had first suspected the records. The last seven false alerts were all outages, so an outage now takes 5 s.
+
+## Results
+
+These are from seeds 7000 on, which were run once, after the tuning. The reporters send 0.5 to 100 round trips a second, under both timings.
+
+| Link | Diversions of 15 s with an alert | Median, and slowest | False alerts in 40 reporter-hours | The same over TCP |
+|---|---|---|---|---|
+| Wi-Fi | 600 of 600 | 5.2 s, 9.0 s | 0, beside 4,883 Unproved | 345 |
+| Mobile | 600 of 600 | 5.2 s, 10.7 s | 12, beside 15,703 Unproved | About 30 an hour, on tuning seeds |
+
+The desk's asking adds up to two seconds. The median was about 4 s in 0.8.0, which gave no false alerts in these worlds.
+
+## What is left
+
+- **TCP.** A circuit that stops is reset at once, so that no kernel resends its payload. Nothing can then clear its last round trips. Keeping it open once both kernels have acknowledged all its payload might mend that. It was not built.
+- On seeds 1000 to 1299, one of 1,800 mobile diversions raised no alert. A stall had stopped her circuit 2 s before, and no new one passed its probes. She was refused throughout, and none of her payload was diverted.
+- The simulator sends only messages. False alerts during an upload were not measured.
