@@ -16,7 +16,7 @@ export function showMail(view, home) {
   const isBehind = (/** @type {Posted} */ item) => item.state.is === "waiting" && view.sending !== null;
   const rows = items.map((item) => ({ item, isFetched: fetched.has(item.id), isLeaving: item.id === view.sending?.id, isBehind: isBehind(item) }));
   redraw(byId("items", HTMLElement), rows, drawItem);
-  redraw(byId("fallen", HTMLElement), home.fallen, drawFallen);
+  redraw(byId("fallen", HTMLElement), home.fallen.map((it) => ({ ...it, isKept: home.items.some((item) => item.id === it.id) })), drawFallen);
   redraw(byId("unreadable", HTMLElement), home.unreadable, drawUnreadable);
   byId("own-policies", HTMLElement).hidden = home.items.every((item) => JSON.stringify(item.policy) === JSON.stringify(home.policy));
   if (view.sending) showProgress(view.sending);
@@ -43,11 +43,12 @@ const badge = (tone, words) => el("span", { className: `badge ${tone}` }, words)
 /** @type {(kind: string, words: string, work: () => Promise<unknown>) => HTMLElement} */
 const action = (kind, words, work) => el("button", { className: `plain ${kind}`, onclick: () => attempt(outbox, work) }, words);
 
-/** @param {Fallen} fallen */
-function drawFallen({ id, posted_ms, is_certain }) {
+/** @param {Fallen & {isKept: boolean}} fallen */
+function drawFallen({ id, posted_ms, is_certain, isKept }) {
   const may = is_certain ? "" : "may ";
   const words = `The proofs of what you sent on ${when(posted_ms)} ${may}have fallen: the operator has disowned a machine that ${may && "may have "}timed it. It may have passed through a country that you avoid.`;
-  return el("li", {}, el("p", { className: "notice bad" }, words), el("div", { className: "row actions" }, action("remove", "Dismiss", () => call("remove", id))));
+  const dismiss = async () => (!isKept || confirm("This also destroys your copy of the item. Go on?")) && call("remove", id);
+  return el("li", {}, el("p", { className: "notice bad" }, words), el("div", { className: "row actions" }, action("remove", "Dismiss", dismiss)));
 }
 
 /** @param {[string, string]} unreadable */
@@ -59,7 +60,7 @@ function drawUnreadable([id, cause]) {
 /** @param {{item: Posted, isFetched: boolean, isLeaving: boolean, isBehind: boolean}} row */
 function drawItem({ item, isFetched, isLeaving, isBehind }) {
   const files = item.files > 0 && `${count(item.files, "file")}, ${size(item.files_bytes)}`;
-  const [standing, ...more] = standingOf(item, isFetched, isLeaving);
+  const [standing, ...more] = standingOf(item, isFetched || item.kept !== null, isLeaving);
   const rest = item.has_left ? "A bureau keeps what it has." : "It has never left, so there is no other.";
   const needed = () => (drawsOn(item.id) ? " What you are writing needs its files, so post that first." : "");
   const remove = async () => confirm(`Destroy your copy of this item? ${rest}${needed()}`) && call("remove", item.id);
@@ -68,6 +69,7 @@ function drawItem({ item, isFetched, isLeaving, isBehind }) {
     item.opening && el("p", { className: "text" }, item.opening),
     el("p", { className: "quiet" }, [when(item.posted_ms), short(item.id), files, inWords(item.policy)].filter(Boolean).join(" · ")),
     ...more,
+    !isFetched && item.kept && el("p", { className: "notice kept" }, sentence(item.kept)),
     item.is_unasked && el("p", { className: "notice unasked" }, "Asking whether the bureau still has it has stopped at your limit of Unproved round trips."),
     isBehind && !isLeaving && el("p", { className: "quiet behind" }, "Items go one at a time, and another is being sent."),
     el("div", { className: "row actions" },

@@ -7,7 +7,8 @@ import { el } from "../../web/page/web.js";
  * @typedef {{content: "proved" | "not_known" | "not_proved", speed: string, unproved_round_trips: number, is_count_whole: boolean}} Facts
  * @typedef {{is: "waiting", trouble: string | null} | {is: "stopped"} | {is: "stored", bureau: string, facts: Facts}} State
  * @typedef {{id: string, story: string, posted_ms: number, files: number, files_bytes: number, opening: string,
- *            policy: Avoided, state: State, is_offline: boolean, has_left: boolean, is_unasked: boolean}} Posted
+ *            policy: Avoided, state: State, is_offline: boolean, has_left: boolean, is_unasked: boolean,
+ *            kept: string | null}} Posted
  * @typedef {{id: string, posted_ms: number, is_certain: boolean}} Fallen
  * @typedef {{id: string, item: string, story: string, editor: string, written_ms: number, message: string,
  *            files: {path: string, size: number}[]}} Reply

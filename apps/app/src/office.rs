@@ -127,7 +127,7 @@ impl Office {
 
     async fn tend_outbox(&self) {
         while !self.closing.is_cancelled() {
-            let watched = async { Outbox::of(&self.reporter()?).watch(self).await };
+            let watched = async { Outbox::of(&self.reporter()?).watch(true, self).await };
             let wait = match watched.await {
                 Ok(()) => LOOK_EVERY,
                 Err(why) => {
@@ -276,6 +276,10 @@ impl Host for Office {
                         disowned.as_ref(),
                     ));
                 });
+                self.look();
+                self.expect_replies.notify_one();
+            }
+            News::Kept(_) => {
                 self.look();
                 self.expect_replies.notify_one();
             }

@@ -79,6 +79,8 @@ pub struct Posted {
     is_offline: bool,
     has_left: bool,
     is_unasked: bool,
+    /// Why her copy stays, although an editor has it.
+    kept: Option<String>,
 }
 
 #[derive(Clone, PartialEq, Serialize)]
@@ -133,6 +135,7 @@ impl Posted {
             is_offline,
             has_left: item.has_left(),
             is_unasked: item.is_unasked,
+            kept: item.keeping().map(|why| why.to_string()),
         }
     }
 }
@@ -165,7 +168,7 @@ impl Stored {
             has_passphrase: passphrase::is_locked(&reporter.home),
             policy: Avoided::of(reporter.settings.policy.as_ref()),
             replies_policy: Avoided::for_replies(reporter),
-            items: listing.items.iter().map(posted).collect(),
+            items: listing.kept.iter().chain(&listing.items).map(posted).collect(),
             fallen: Fetched::of(reporter).fallen()?,
             replies,
             answered_ms,

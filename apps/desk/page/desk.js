@@ -7,7 +7,7 @@ import { showWatch } from "./watch.js";
 /**
  * @typedef {import("./item.js").Item} Item
  * @typedef {{id: string, story: string, sender: string | null, bureau: string, day: string, absence: string}} Absent
- * @typedef {{items: Item[], absent: Absent[], unfetched: [string, string][], for_others: number, troubles: string[],
+ * @typedef {{items: Item[], absent: Absent[], unfetched: [string, string][], lone_key: string | null, troubles: string[],
  *   stranded: Record<string, string>, stories: [string, string][], is_fetching: boolean, checked_ms: number | null}} List
  */
 
@@ -21,10 +21,10 @@ function show({ is_fetching, checked_ms, troubles, ...content }) {
   const checked = checked_ms ? `Checked at ${new Date(checked_ms).toLocaleTimeString()}` : "";
   byId("checked", HTMLElement).textContent = is_fetching ? "Checking the bureaus…" : checked;
   byId("troubles", HTMLElement).textContent = troubles.slice(0, 5).map((why) => `You may not have every item: ${why}`).join("\n");
-  const { items, absent, unfetched, for_others, stranded } = content;
-  const others = for_others ? `${count(for_others, "item")} came before you edited the story, and you cannot open those.` : "";
+  const { items, absent, unfetched, lone_key, stranded } = content;
   const none = troubles.length ? "Whether any item has come is not known." : checked_ms ? "No item has come yet." : "";
-  byId("aside", HTMLElement).textContent = others || (items.length || absent.length || unfetched.length ? "" : none);
+  byId("aside", HTMLElement).textContent = items.length || absent.length || unfetched.length ? "" : none;
+  byId("lone-key", HTMLElement).textContent = lone_key;
   // Drawing the same list again would take the focus from her.
   if (view.drawn === (view.drawn = JSON.stringify(content))) return;
   items.forEach((item) => (item.stranded = stranded[item.id]));

@@ -13,6 +13,7 @@ use alibi_protocol::mail::{Answer, Ask, Failure, Held, ItemId, Label, MOST_SOUGH
 use alibi_protocol::upload::measure;
 use alibi_rpc::Node;
 use futures_util::StreamExt;
+use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -82,6 +83,28 @@ impl Bureau {
                 }
                 other => return Err(other.into_failure().into()),
             }
+        }
+    }
+
+    /// For an ask whose answer is bytes.
+    pub async fn read(&self, ask: Ask) -> Result<Vec<u8>, Unreached> {
+        match self.ask(ask).await? {
+            Answer::Bytes(bytes) => Ok(bytes),
+            other => Err(other.into_failure().into()),
+        }
+    }
+
+    /// Reads those of these keys that say that they open the parcel for the holder.
+    pub async fn keys_to(&self, parcel: Held, holder: &PublicKey, keys: &[Held]) -> Result<Vec<Vec<u8>>, Unreached> {
+        let hers = keys.iter().filter(|key| parcel.is_opened_by(&key.label, holder));
+        try_join_all(Vec::from_iter(hers.map(|key| self.read(Ask::Read { file: key.file, offset: 0 })))).await
+    }
+
+    /// Returns as [`Self::put`] does.
+    pub async fn put_key(&self, story: Shelf, label: Label, key: Vec<u8>) -> Result<(), Unreached> {
+        match self.ask(Ask::put_key(story, label, key)).await? {
+            Answer::Stored(_) => Ok(()),
+            other => Err(other.into_failure().into()),
         }
     }
 

@@ -22,7 +22,7 @@ use crate::bureau::Bureau;
 use crate::twice;
 
 pub(crate) const ABOUT: &str = "item.json";
-const DIRECTORY_TIME: Duration = Duration::from_secs(20);
+pub(crate) const DIRECTORY_TIME: Duration = Duration::from_secs(20);
 
 #[derive(Clone)]
 pub struct Desk {

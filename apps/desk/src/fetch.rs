@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::files;
+use alibi_base::{PublicKey, files};
 use alibi_log::deliveries::Delivery;
 use alibi_protocol::mail::{Failure, Held, ItemId, Kind, Label, Search, Shelf};
 use alibi_records::roster::Role;
@@ -21,15 +21,15 @@ use crate::certify::Certifier;
 use crate::desk::{Connection, newsroom};
 use crate::folder::Folder;
 use crate::memory::{self, Memory};
-use crate::take::{Copies, Taken, Taker};
+use crate::take::{Copies, Stored, Taken, Taker};
 use crate::under_way::{Left, UnderWay};
 use crate::{Absence, Absent, Desk, Facts, Item, Stranded, Unreached};
 
 const ITEMS_AT_ONCE: usize = 8;
 /// Items are fetched without the log after this long. The next fetch reads on from where this one came to.
 const LOG_TIME: Duration = Duration::from_secs(20);
-const RESEALED: &str = "it was delivered again, perhaps sealed to you, but the stores have it only as sealed to others. If \
-                        yours is lost, it comes again when its sender's outbox next runs";
+const FOR_OTHERS: &str = "it is sealed only to other keys. Ask an earlier editor of its story, or whoever has her spare, to \
+                          run `alibi desk hand-over`. If its sender still has it, her outbox hands it over when it next runs";
 
 #[derive(Debug, Default)]
 pub struct Report {
@@ -37,8 +37,10 @@ pub struct Report {
     pub items: Vec<Fetched>,
     pub unfetched: Vec<Unfetched>,
     pub absent: Vec<Absent>,
-    /// How many items were sealed when she did not edit their story.
+    /// How many items are sealed only to others. They are among the unfetched until she dismisses them.
     pub for_others: usize,
+    /// What would let senders drop their copies, if only her key opens a story's items.
+    pub lone_key: Option<String>,
     pub stranded: Stranded,
     /// Why there may be more to know or do, such as a bureau that did not answer.
     pub troubles: Vec<anyhow::Error>,
@@ -94,7 +96,7 @@ struct Stock {
 impl Desk {
     /// Writes each item of her stories as `out/ID/`, unless that is there, and tells of each that is new.
     ///
-    /// Only then, with the item on her disk, does its bureau get the word on which its sender drops her copy.
+    /// Only then, with the item on her disk, does its bureau get the word without which its sender keeps her copy.
     /// Fetches may run side by side, and wait for each other only briefly, over the same item in the same folder.
     pub async fn fetch(&self, out: &Path, tell: impl FnMut(&Fetched)) -> anyhow::Result<Report> {
         self.fetch_beside(None, out, tell).await
@@ -110,7 +112,11 @@ impl Desk {
         let mut report = Report::default();
         let connection = self.connect(Vec::new()).await?;
         let Connection { shards, newsroom: known, bureaus } = &connection;
-        let Role::Editor { stories, .. } = &known.editor.role else { anyhow::bail!("this key is not an editor's") };
+        let Role::Editor { stories, .. } = &known.editor.role else {
+            anyhow::bail!(
+                "this is a spare, which reads no item; `alibi desk hand-over` lets a story's editors open them"
+            )
+        };
         if known.editor.is_unsigned_editor() {
             report
                 .troubles
@@ -131,7 +137,10 @@ impl Desk {
         let listings = join_all(bureaus.iter().map(|bureau| list(bureau, stories.as_deref(), &expected))).await;
         for (bureau, listing) in bureaus.iter().zip(listings) {
             report.troubles.extend(
-                stock.add(bureau, listing).with_context(|| format!("cannot ask the bureau {}", bureau.name)).err(),
+                stock
+                    .add(bureau, listing, &self.identity.public())
+                    .with_context(|| format!("cannot ask the bureau {}", bureau.name))
+                    .err(),
             );
         }
 
@@ -140,8 +149,10 @@ impl Desk {
         // An item that has left the stores may still lack its certificate.
         let only_here = self.ids()?.into_iter().filter(|id| !stock.copies.contains_key(id) && taker.has(*id));
         wanted.extend(only_here.map(|id| (id, Copies::new())));
-        wanted.iter_mut().for_each(|(_, copies)| copies.retain(|(_, held)| !memory.others.contains(&held.file)));
-        wanted.sort_by_key(|(_, copies)| copies.first().map(|(_, held)| held.size));
+        wanted
+            .iter_mut()
+            .for_each(|(_, copies)| copies.retain(|it| !it.keys.is_empty() || !memory.others.contains(&it.held.file)));
+        wanted.sort_by_key(|(_, copies)| copies.first().map(|it| it.held.size));
         let certifier = &Certifier::new(shards, &self.network, &memory);
         let takes = wanted.into_iter().map(|(id, copies)| async move {
             let (taken, folder) = (taker.take(id, &copies).await.ok_or(id)?, Folder::new(self, out, id));
@@ -179,11 +190,8 @@ impl Desk {
                 }
                 Ok(Taken::Others(files)) => {
                     others.extend(files);
-                    if stock.may_lack_a_parcel(id, &memory) {
-                        report.unfetched.push(Unfetched { id, why: anyhow!(RESEALED) });
-                    } else {
-                        report.for_others += 1;
-                    }
+                    report.unfetched.push(Unfetched { id, why: anyhow!(FOR_OTHERS) });
+                    report.for_others += 1;
                 }
                 Err(why) => report.unfetched.push(Unfetched { id, why }),
             }
@@ -203,6 +211,10 @@ impl Desk {
         }
         .await;
         report.troubles.extend(renewed.context("the bureaus may lack replies of yours").err());
+        let is_counted = self.count_spare(&connection).await.context("your spare does not count yet");
+        if !is_counted.map_err(|why| report.troubles.push(why)).unwrap_or(true) {
+            report.lone_key = self.lone_key_note(known);
+        }
         if !report.absent.is_empty() {
             let senders = BTreeSet::from_iter(report.absent.iter().map(|it| it.sender_key));
             let names =
@@ -213,25 +225,39 @@ impl Desk {
     }
 }
 
-/// A bureau's items of these stories, and its word on which of those and of the `expected` were fetched.
+/// A bureau's items of these stories, and then the keys to them and its word on which of those and of the `expected` were fetched.
 async fn list(bureau: &Bureau, stories: Option<&[String]>, expected: &[ItemId]) -> Result<Vec<Held>, Unreached> {
     let shelves = stories.map(|given| given.iter().map(|story| Shelf::of_story(story)).collect());
     let mut held = bureau.list(Search::Stories(shelves)).await?;
     let ids = BTreeSet::from_iter(held.iter().map(|it| it.label.id).chain(expected.iter().copied()));
     let about = bureau.list_items(&Vec::from_iter(ids)).await?;
-    held.extend(about.into_iter().filter(|it| it.label.kind == Kind::Fetched));
+    held.extend(about.into_iter().filter(|it| matches!(it.label.kind, Kind::Fetched | Kind::Key)));
     Ok(held)
 }
 
 impl Stock {
-    fn add(&mut self, bureau: &Arc<Bureau>, listing: Result<Vec<Held>, Unreached>) -> Result<(), Unreached> {
+    fn add(
+        &mut self,
+        bureau: &Arc<Bureau>,
+        listing: Result<Vec<Held>, Unreached>,
+        own: &PublicKey,
+    ) -> Result<(), Unreached> {
         if listing == Err(Failure::NoInbox.into()) {
             return Ok(());
         }
         for held in listing.inspect_err(|_| _ = self.silent.insert(bureau.name.clone()))? {
             match held.label.kind {
                 Kind::Fetched => _ = self.fetched.insert((bureau.name.clone(), held.label)),
-                _ => self.copies.entry(held.label.id).or_default().push((bureau.clone(), held)),
+                Kind::Key => {
+                    let copies = self.copies.get_mut(&held.label.id).into_iter().flatten();
+                    let opened =
+                        copies.filter(|it| it.bureau.name == bureau.name && it.held.is_opened_by(&held.label, own));
+                    opened.for_each(|it| it.keys.push(held));
+                }
+                _ => {
+                    let copy = Stored { bureau: bureau.clone(), held, keys: Vec::new() };
+                    self.copies.entry(held.label.id).or_default().push(copy);
+                }
             }
         }
         self.listed.insert(bureau.name.clone());
@@ -249,15 +275,9 @@ impl Stock {
         };
         let puts = all.iter().filter(|_| !copies.is_empty()).filter(lacks).map(async |bureau| {
             let put = bureau.put(&item.story, label, None).await;
-            if copies.iter().any(|(holder, _)| holder.name == bureau.name) { put } else { Ok(()) }
+            if copies.iter().any(|it| it.bureau.name == bureau.name) { put } else { Ok(()) }
         });
         join_all(puts).await.into_iter().collect()
-    }
-
-    /// A parcel does not show whom it is sealed to, so only their number can show that one is gone.
-    fn may_lack_a_parcel(&self, id: ItemId, memory: &Memory) -> bool {
-        memory.times_delivered(id) > self.copies.get(&id).map_or(0, Vec::len)
-            && self.fetched.iter().all(|(_, label)| label.id != id)
     }
 
     /// A silent bureau's items stay as it last showed them.

@@ -45,9 +45,6 @@ pub struct Memory {
     /// Each item's sessions, with the day of the latest opening.
     #[serde(default)]
     attempts: BTreeMap<ItemMark, BTreeMap<SessionId, Day>>,
-    /// Those that ended in a delivery.
-    #[serde(default)]
-    delivering: BTreeMap<ItemMark, BTreeSet<SessionId>>,
     /// The latest delivery of each item of her stories.
     pub delivered: BTreeMap<ItemId, Delivery>,
     /// The bureau of its latest in each shard. Nothing says which of those came last.
@@ -101,11 +98,6 @@ impl Memory {
         self.attempts.get(&item).map_or(0, BTreeMap::len) as u64
     }
 
-    pub fn times_delivered(&self, id: ItemId) -> usize {
-        let mark = self.delivered.get(&id).map(|it| ItemMark::new(&it.sender, it.item));
-        mark.and_then(|mark| self.delivering.get(&mark)).map_or(0, BTreeSet::len)
-    }
-
     /// Whether the log has shown an attempt that this word does not count.
     pub fn outdates(&self, word: &Word) -> bool {
         self.attempts.get(&ItemMark::new(&word.sender, word.item)).is_some_and(|known| {
@@ -128,27 +120,19 @@ impl Memory {
             self.read.insert(shard, kept.unwrap_or((epoch, 0, None)));
         }
         let filter = &Filter { stories: stories.map(|given| given.iter().cloned().collect()), ..Filter::default() };
-        let learned = &std::sync::Mutex::new((
-            &mut self.delivered,
-            &mut self.last_bureaus,
-            &mut self.attempts,
-            &mut self.delivering,
-        ));
+        let learned = &std::sync::Mutex::new((&mut self.delivered, &mut self.last_bureaus, &mut self.attempts));
         let reads = self.read.range_mut(shards.numbers()).map(|(shard, (_, from, seen))| async move {
             loop {
                 let ask = ReadDeliveries { filter: filter.clone(), from: *from, seen: *seen };
                 let found = shards.read(*shard, &ask).await?;
                 let by_id = found.deliveries.into_iter().map(|it| (ItemId::new(&it.sender, it.item), it));
-                let (delivered, last_bureaus, attempts, delivering) = &mut *learned.lock().expect("nothing panics");
+                let (delivered, last_bureaus, attempts) = &mut *learned.lock().expect("nothing panics");
                 for (id, delivery) in by_id {
                     last_bureaus.entry(id).or_default().insert(*shard, delivery.bureau.clone());
                     delivered.insert(id, delivery);
                 }
                 for ((item, session), day) in found.attempts {
                     attempts.entry(item).or_default().insert(session, day);
-                }
-                for (item, session) in found.delivering {
-                    delivering.entry(item).or_default().insert(session);
                 }
                 (*from, *seen) = (found.next, Some(found.tree));
                 if found.is_last {
@@ -168,12 +152,16 @@ impl Desk {
     }
 
     /// Has later fetches no longer fail for an item that is missing or does not open. It is still fetched if it can be.
-    pub async fn dismiss(&self, typed: &str) -> anyhow::Result<ItemId> {
+    ///
+    /// With none `typed`, that is each which the last fetch failed for.
+    pub async fn dismiss(&self, typed: &[String]) -> anyhow::Result<BTreeSet<ItemId>> {
         let (_turn, mut memory) = (self.turn(LOCK).await?, Memory::of(self)?);
-        let id =
-            ItemId::pick(typed, memory.troubled.union(&memory.dismissed).copied(), "that the last fetch failed for")?;
-        write_json(&self.data.join(format!("{id}{DISMISSED}")), &())?;
-        memory.dismissed.insert(id);
-        memory.save(self).map(|()| id)
+        let known = || memory.troubled.union(&memory.dismissed).copied();
+        let picked = typed.iter().map(|typed| ItemId::pick(typed, known(), "that the last fetch failed for"));
+        let ids =
+            if typed.is_empty() { &memory.troubled - &memory.dismissed } else { picked.collect::<Result<_, _>>()? };
+        ids.iter().try_for_each(|id| write_json(&self.data.join(format!("{id}{DISMISSED}")), &()))?;
+        memory.dismissed.extend(&ids);
+        memory.save(self).map(|()| ids)
     }
 }

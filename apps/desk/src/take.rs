@@ -23,7 +23,16 @@ use crate::{Desk, Item};
 
 const LONG: Duration = Duration::from_secs(10);
 
-pub type Copies = Vec<(Arc<Bureau>, Held)>;
+pub type Copies = Vec<Stored>;
+
+/// One parcel of an item, at one bureau.
+#[derive(Clone)]
+pub struct Stored {
+    pub bureau: Arc<Bureau>,
+    pub held: Held,
+    /// The keys to it that were handed to her.
+    pub keys: Vec<Held>,
+}
 
 pub enum Taken {
     Hers {
@@ -32,7 +41,7 @@ pub enum Taken {
         fetched: Option<Shelf>,
         is_new: bool,
     },
-    /// These parcels are sound, and sealed only to others.
+    /// These parcels are sound, and neither sealed nor handed over to her.
     Others(Vec<UploadId>),
 }
 
@@ -74,7 +83,7 @@ impl Taker {
         let (taker, own) = (self.clone(), copies.clone());
         let take = async move { taker.take_any(id, &own).await };
         match (&self.under_way, copies.first()) {
-            (Some((under_way, deadline)), Some((_, held))) if !self.has(id) || under_way.has(id).await => {
+            (Some((under_way, deadline)), Some(Stored { held, .. })) if !self.has(id) || under_way.has(id).await => {
                 under_way.outcome(id, held.size, take, *deadline).await
             }
             _ => Some(take.await),
@@ -88,12 +97,12 @@ impl Taker {
             return Ok(Taken::Hers { item: record.item, fetched: Some(record.fetched), is_new: false });
         }
         let (mut others, mut failure) = (Vec::new(), None);
-        for (bureau, held) in copies {
-            let mut taken = self.open(bureau, *held).await;
+        for copy @ Stored { bureau, held, .. } in copies {
+            let mut taken = self.open(copy).await;
             if taken.as_ref().is_err_and(|why| matches!(why.downcast_ref(), Some(Unopened::Damaged | Unopened::Io(_))))
             {
                 taken = match bureau.ask(Ask::Inspect(held.file)).await {
-                    Ok(_) => self.open(bureau, *held).await,
+                    Ok(_) => self.open(copy).await,
                     Err(why) => Err(why.into()),
                 };
             }
@@ -118,20 +127,22 @@ impl Taker {
     }
 
     /// Of two downloads into one folder the slower fails, and then needs only the parcel's cover.
-    async fn open(&self, bureau: &Arc<Bureau>, held: Held) -> anyhow::Result<Taken> {
+    async fn open(&self, copy: &Stored) -> anyhow::Result<Taken> {
+        let (bureau, held) = (&copy.bureau, copy.held);
+        let keys = bureau.keys_to(held, &self.desk.identity.public(), &copy.keys).await?;
         loop {
             let awaited = Some(self.about(held.label.id)).filter(|about| !about.exists());
             let remote = Remote::new(bureau.clone(), held, awaited.clone());
-            let (taker, name) = (self.clone(), bureau.name.clone());
-            let taken = spawn_blocking(move || taker.unpack(remote, held, name)).await?;
+            let (taker, name, keys) = (self.clone(), bureau.name.clone(), keys.clone());
+            let taken = spawn_blocking(move || taker.unpack(remote, held, &keys, name)).await?;
             if taken.is_ok() || !awaited.is_some_and(|about| about.exists()) {
                 return taken;
             }
         }
     }
 
-    fn unpack(&self, remote: Remote, held: Held, bureau: String) -> anyhow::Result<Taken> {
-        let (mut parcel, id) = (Parcel::open(remote, &self.desk.identity)?, held.label.id);
+    fn unpack(&self, remote: Remote, held: Held, keys: &[Vec<u8>], bureau: String) -> anyhow::Result<Taken> {
+        let (mut parcel, id) = (Parcel::open_with(remote, &self.desk.identity, keys)?, held.label.id);
         let ((heading, masthead), contents) =
             (parcel.cover().as_item(&held.label, &self.desk.network)?, &parcel.cover().contents);
         let item = Item {

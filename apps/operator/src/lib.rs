@@ -5,6 +5,7 @@
 
 mod archive;
 mod backups;
+mod editors;
 mod folder;
 mod homes;
 mod instances;

@@ -1,11 +1,10 @@
-//! Letting reporters and editors in, and putting them and volunteers' relays out.
+//! Letting reporters in, and putting people and volunteers' relays out.
 
 use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::mem::discriminant;
-use std::path::Path;
 
-use alibi_base::{BadInput, Home, Identity, PublicKey, files};
+use alibi_base::{BadInput, Identity, PublicKey};
 use alibi_directory::{Admin, Order};
 use alibi_protocol::{Contacts, Invitation};
 use alibi_records::receipts::story_key;
@@ -17,17 +16,12 @@ use anyhow::{bail, ensure};
 use crate::Session;
 use crate::layout::check_persons_name;
 use crate::session::{Change, find};
-use crate::unfinished::Unfinished;
 
 /// Invitations that are made together take their relays from so many draws, each of which hashes every relay.
 const DRAWS: usize = 512;
 
-fn check_stories(stories: &Option<Vec<String>>) -> Result<(), BadInput> {
-    stories.iter().flatten().try_for_each(|story| alibi_records::receipts::check_story(story))
-}
-
 /// One person may have several keys under her name. A node's name would have the node revoked along with her.
-fn check_people(roster: &Roster, names: &[&str]) -> Result<(), BadInput> {
+pub(crate) fn check_people(roster: &Roster, names: &[&str]) -> Result<(), BadInput> {
     let nodes: HashSet<_> = roster.nodes().map(|node| story_key(&node.name)).collect();
     let taken = names.iter().find(|name| nodes.contains(&story_key(name)));
     taken.map_or(Ok(()), |name| Err(BadInput(format!("{name:?} is the name of a node; give her another"))))
@@ -82,52 +76,6 @@ impl Session {
             }
         }
         Ok(())
-    }
-
-    /// Enrols an editor, and writes her home. `None` gives her every story.
-    pub async fn add_editor(&self, name: &str, stories: Option<Vec<String>>, out: &Path) -> anyhow::Result<()> {
-        check_stories(&stories)?;
-        check_persons_name(name)?;
-        let (network, view) = self.present_keys().await?;
-        check_people(&view.roster, &[name])?;
-        let (unfinished, home) = (Unfinished::begin(out)?, Home::new(out));
-        // An earlier try may have enrolled its key.
-        let identity = home.identity().unwrap_or_else(|_| Identity::generate());
-        identity.write(&home.identity_path())?;
-        files::write_toml(&home.network_path(), &network)?;
-        let member = Member::editor(identity.public(), name.to_owned(), stories, &self.folder.home().identity()?);
-        self.order(|view| Ok((Change::enrol(vec![member.clone()]), check_people(&view.roster, &[name])?))).await?;
-        unfinished.finish()
-    }
-
-    /// Replaces the stories that an editor may read.
-    pub async fn set_stories(&self, who: &str, stories: Option<Vec<String>>) -> anyhow::Result<()> {
-        check_stories(&stories)?;
-        let operator = self.folder.home().identity()?;
-        self.order(|view| {
-            let mut editors = find(&view.roster, who)?;
-            editors.retain(|member| matches!(member.role, Role::Editor { .. }));
-            ensure!(!editors.is_empty(), BadInput(format!("{who:?} is not an editor")));
-            let with_stories = |editor: Member| Member::editor(editor.key, editor.name, stories.clone(), &operator);
-            Ok((Change::enrol(editors.into_iter().map(with_stories).collect()), ()))
-        })
-        .await
-    }
-
-    /// Signs the keys of the editors whom a release up to 0.6.0 enrolled, and returns those editors.
-    pub async fn sign_editors(&self) -> anyhow::Result<Vec<Member>> {
-        let operator = self.folder.home().identity()?;
-        let signed = |member: &Member| match &member.role {
-            Role::Editor { stories, .. } if member.is_unsigned_editor() => {
-                Some(Member::editor(member.key, member.name.clone(), stories.clone(), &operator))
-            }
-            _ => None,
-        };
-        self.order(|view| {
-            let editors = Vec::from_iter(view.roster.members().filter_map(signed));
-            Ok((Change::enrol(editors.clone()), editors))
-        })
-        .await
     }
 
     /// Takes every member of that name out of the directory. Their circuits end, and their receipts stay.

@@ -11,7 +11,7 @@ use std::process::ExitCode;
 
 use alibi_base::{BadInput, Home, files};
 use alibi_client::Reporter;
-use alibi_desk::{Absence, Absent, Alert, App, Desk, Fetched, Report};
+use alibi_desk::{Absence, Absent, Alert, Apart, App, Desk, Fetched, Handed, Report};
 use alibi_web::Server;
 use anyhow::Context;
 use serde_json::json;
@@ -82,7 +82,27 @@ pub enum Task {
         #[command(flatten)]
         editor: EditorArgs,
         /// Its id, or at least the first 6 digits of that
-        item: String,
+        #[arg(value_name = "ITEM", required_unless_present = "all")]
+        items: Vec<String>,
+        /// Every item that the last fetch failed for
+        #[arg(long, conflicts_with = "items")]
+        all: bool,
+    },
+    /// Move your spare key to a disk that you keep elsewhere, so that your items outlive this machine
+    Spare {
+        #[command(flatten)]
+        editor: EditorArgs,
+        /// The folder that is to hold it. It is the spare's --home for `alibi desk hand-over`
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+    /// Let a story's present editors, and their spares, open every item that this key can
+    HandOver {
+        #[command(flatten)]
+        editor: EditorArgs,
+        /// The story's label
+        #[arg(long, value_name = "LABEL")]
+        story: String,
     },
 }
 
@@ -126,9 +146,41 @@ pub fn run(Command::Desk { task }: Command) -> anyhow::Result<ExitCode> {
             desk.note_told(&[replied.id]).context("the reply is stored, but your folder cannot note that")?;
             eprintln!("{PROOF_ENDS}");
         }
-        Task::Dismiss { editor, item } => println!("Dismissed {}.", runtime.block_on(editor.open()?.0.dismiss(&item))?),
+        Task::Dismiss { editor, items, all: _ } => {
+            runtime.block_on(editor.open()?.0.dismiss(&items))?.iter().for_each(|id| println!("Dismissed {id}."));
+        }
+        Task::Spare { editor, out } => runtime.block_on(move_spare(&editor, &out))?,
+        Task::HandOver { editor, story } => runtime.block_on(hand_over(&editor, &story))?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+async fn move_spare(editor: &EditorArgs, out: &Path) -> anyhow::Result<()> {
+    let desk = editor.open()?.0;
+    let Apart { key, is_signed } = desk.move_spare(out).await?;
+    println!(
+        "Your spare is in {}, and nowhere in your own folder. Keep it offline, away from this machine.",
+        out.display()
+    );
+    if !is_signed {
+        println!("It is a new key. It counts from your first fetch after the operator has run:");
+        println!("  {}", desk.signing_command(&key));
+    }
+    if out.metadata()?.dev() == editor.home.metadata()?.dev() {
+        eprintln!(
+            "That folder is on the same disk as your own. Move it off now: senders drop their copies once it counts."
+        );
+    }
+    Ok(())
+}
+
+async fn hand_over(editor: &EditorArgs, story: &str) -> anyhow::Result<()> {
+    let (names, Handed { items, closed, troubles }) = editor.open()?.0.hand_over(story).await?;
+    println!("Items of {story:?} that are handed over to {}: {}", plain(&names.join(", ")), items.len());
+    closed.iter().for_each(|id| println!("{id}  This key cannot open it, and so cannot hand it over."));
+    troubles.iter().for_each(|why| eprintln!("alibi: {why:#}"));
+    anyhow::ensure!(troubles.is_empty(), "not every item is handed over; run this again");
+    Ok(())
 }
 
 /// A program that cannot be run must not wait for the first diversion to say so.
@@ -182,9 +234,7 @@ async fn fetch(editor: &EditorArgs, out: &Path, json: bool) -> anyhow::Result<()
     }
     let new = report.items.iter().filter(|fetched| fetched.is_new).count();
     eprintln!("Items in {}: {new} new, and {} from before.", out.display(), report.items.len() - new);
-    if report.for_others > 0 {
-        eprintln!("Sealed before you edited their story, and so not for you to open: {}.", report.for_others);
-    }
+    report.lone_key.iter().for_each(|note| eprintln!("{}", plain(note)));
     eprintln!("{PROOF_ENDS}");
     report.troubles.iter().for_each(|why| eprintln!("alibi: {why:#}"));
     if report.absent.iter().any(|absent| absent.absence == Absence::Missing) {
@@ -192,6 +242,9 @@ async fn fetch(editor: &EditorArgs, out: &Path, json: bool) -> anyhow::Result<()
             "A missing item comes again when its sender's outbox next runs, unless another editor had fetched it. \
              `alibi desk dismiss ITEM` gives one up."
         );
+    }
+    if !report.unfetched.is_empty() {
+        eprintln!("`alibi desk dismiss ITEM` gives up an item that is not fetched, and `--all` gives up each.");
     }
     anyhow::ensure!(report.is_whole(), "you may not have every item");
     Ok(())
@@ -223,6 +276,7 @@ fn in_json(report: &Report) -> serde_json::Value {
         "absent": report.absent,
         "unfetched": Vec::from_iter(unfetched),
         "for_others": report.for_others,
+        "lone_key": report.lone_key,
         "stranded_replies": report.stranded,
         "troubles": Vec::from_iter(report.troubles.iter().map(|why| format!("{why:#}"))),
         "not_shown": PROOF_ENDS,

@@ -75,6 +75,13 @@ pub enum Action {
     },
     /// Sign the keys of editors who were enrolled before release 0.7.0, so that reporters can seal items to them
     SignEditors,
+    /// Make a new key an editor's spare, in the place of any that she has
+    SignSpare {
+        /// The editor's name or key
+        name: String,
+        /// The key that her `alibi desk spare` printed. Take it only from her
+        key: alibi_base::PublicKey,
+    },
     /// List everyone and every node that is enrolled
     Members,
     /// Say that the members are right, which opens a directory that may have lost orders
@@ -287,6 +294,7 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
                 "Hand the folder {} to {name}: it is her --home for `alibi desk` and `alibi audit`.",
                 out.display()
             );
+            println!("Keep no copy of it. Have her move its spare key to another disk, with `alibi desk spare`.");
         }
         Action::Stories { name, stories } => session(folder)?.set_stories(&name, stories.story).await?,
         Action::SignEditors => {
@@ -294,6 +302,10 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
                 println!("Signed {}  {}: {}", editor.key, editor.name, describe(&editor.role));
             }
             println!("Every editor's key is signed.");
+        }
+        Action::SignSpare { name, key } => {
+            let spare = session(folder)?.sign_spare(&name, key).await?;
+            println!("Signed {}  {}. It counts from her next `alibi desk fetch`.", spare.key, spare.name);
         }
         Action::Members => {
             let members = session(folder)?.members().await?.into_iter();
@@ -457,6 +469,9 @@ fn describe(role: &Role) -> String {
             Vec::from_iter(stories.iter().map(|it| if it.contains(',') { format!("{it:?}") } else { it.clone() }))
                 .join(", ")
         ),
+        Role::Spare { editor, is_apart, .. } => {
+            format!("spare of {editor:.12}{}", if *is_apart { "" } else { ", which has not left her folder" })
+        }
         Role::Landmark { surveyed, steady } => {
             format!("{}landmark at {}", if *steady { "steady " } else { "" }, surveyed.centre)
         }

@@ -244,6 +244,7 @@ fn what_she_set_aside_for_one_item_is_still_avoided_in_asking_after_another() {
 #[test]
 fn an_item_that_an_editor_has_fetched_meanwhile_counts_as_delivered_and_one_that_was_removed_does_not() {
     let room = Newsroom::start();
+    room.add_editor("fay", crate::STORY);
     let (item, ana) = (hand_over_news(&room), Reporter::open(Home::new(room.path("ana"))).unwrap());
     let (runtime, outbox) = (tokio::runtime::Runtime::new().unwrap(), Outbox::of(&ana));
     let deliver = || runtime.block_on(outbox.deliver(item.parse().unwrap(), &Watchful::default())).unwrap();

@@ -12,6 +12,7 @@ mod desk_page;
 mod disownings;
 mod editors;
 mod fetching;
+mod handing;
 mod link;
 mod loans;
 mod locking;

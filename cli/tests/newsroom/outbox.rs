@@ -75,28 +75,32 @@ fn an_item_that_a_release_delivered_damaged_is_not_called_stored_but_one_that_wa
 }
 
 #[test]
-fn an_item_is_sealed_afresh_when_its_editors_change_during_a_break() {
-    let mut room = Newsroom::start();
-    let listed = room.move_inbox();
-    let gate = Gate::start(&listed, room.inbox.clone());
-    fs::write(room.path("film"), noise(1, 300_000)).unwrap();
-    let item = room.seal("film");
-    room.network.spawn("first", &["outbox", "--home", "ana", "--watch"]);
-    room.network.await_log("first", "sealed to: edna");
-    room.network.kill("first");
+fn an_upload_goes_on_for_a_new_editor_and_starts_over_only_once_one_has_left() {
+    for has_left in [false, true] {
+        let mut room = Newsroom::start();
+        let listed = room.move_inbox();
+        let gate = Gate::start(&listed, room.inbox.clone());
+        fs::write(room.path("film"), noise(1, 300_000)).unwrap();
+        let item = room.seal("film");
+        room.network.spawn("first", &["outbox", "--home", "ana", "--watch"]);
+        room.network.await_log("first", "sealed to: edna");
+        room.network.kill("first");
+        let own = files_under(&room.path("ana/outbox")).into_iter().find(|it| it.to_string_lossy().contains("/item-"));
+        let begun = fs::read(own.unwrap()).unwrap();
 
-    room.add_editor("nina", STORY);
-    room.network.spawn("second", &["outbox", "--home", "ana", "--watch"]);
-    room.network.await_log("second", "sealed to: ");
-    gate.pass(1);
-    assert!(room.network.log_of("second").contains("nina"), "the new editor is left out");
-
-    room.run("admin revoke edna").ok();
-    gate.open();
-    let [parcel, ..] = room.copies(&format!("item-{item}"));
-    let opens =
-        |editor| Parcel::open(File::open(&parcel).unwrap(), &Home::new(room.path(editor)).identity().unwrap()).is_ok();
-    assert_eq!(["nina", "edna"].map(opens), [true, false]);
+        room.add_editor("nina", STORY);
+        room.network.spawn("second", &["outbox", "--home", "ana", "--watch"]);
+        room.network.await_log("second", "sealed to: ");
+        gate.pass(1);
+        has_left.then(|| room.run("admin revoke edna").ok());
+        gate.open();
+        room.network.await_log("second", "Stored ");
+        let [parcel, ..] = room.copies(&format!("item-{item}"));
+        let edna = Home::new(room.path("edna")).identity().unwrap();
+        let is_ednas = Parcel::open(File::open(&parcel).unwrap(), &edna).is_ok();
+        assert_eq!([is_ednas, fs::read(parcel).unwrap() == begun], [!has_left; 2]);
+        assert_eq!(room.fetch_all("nina"), [item]);
+    }
 }
 
 #[test]

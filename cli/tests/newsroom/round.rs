@@ -49,6 +49,7 @@ fn a_folder_reaches_only_its_editor_and_her_reply_only_its_sender() {
     assert!(!room.run("replies --home ana --json").out.contains('\u{9b}'));
     let printed = room.run("replies --home ana").out;
     assert!(printed.contains("\n  | secret-thanks\u{fffd}[2J\u{fffd}\n  | From:boss\n"), "{printed}");
+    room.run_until("desk spare --home edna --out stick", |ran| ran.code == Some(0));
     assert_eq!(room.tend_outbox(), [""; 0]);
     assert!(files_under(&room.path("ana/outbox")).is_empty() && !room.shows("ana", b"secret-"));
     for secret in

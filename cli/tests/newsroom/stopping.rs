@@ -74,7 +74,7 @@ fn the_outbox_asks_after_no_more_items_once_a_session_has_reached_her_limit() {
     });
     // The app and `outbox --watch` do this by themselves.
     runtime.block_on(outbox.tend(None, &host)).ok();
-    runtime.block_on(outbox.watch(&host)).unwrap();
+    runtime.block_on(outbox.watch(false, &host)).unwrap();
     let ran = room.run("outbox --home ana");
     assert!(ran.code == Some(1) && ran.err.contains("--resume"), "{ran:?}");
 

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use alibi_base::{Hash, codec, wire};
 use alibi_records::credential::Credential;
+use alibi_records::receipts::ItemTag;
 use serde::{Deserialize, Serialize};
+
+use crate::mail::Shelf;
 
 /// The most that a message, or its reply, may hold. The rest of a round trip's 64 KiB is for this envelope.
 pub const MAX_BODY_BYTES: usize = 65_000;
@@ -18,8 +21,11 @@ pub enum Request {
     },
     /// One step of a stream. The client draws its id, which names it only among that client's.
     Stream { id: u64, step: Step },
-    /// Asks who edits a story. The reply's body is a [`SignedMasthead`](alibi_records::masthead::SignedMasthead).
+    /// Asks who edits a story. The reply's body is a [`Keyring`](alibi_records::keyholders::Keyring).
     Masthead { story: String, nonce: [u8; 16] },
+    /// Leaves a [key](crate::mail::lock) to an item of hers in the inbox, on this shelf. The reply is [`Reply::Done`] once
+    /// that is stored.
+    HandOver { item: ItemTag, story: Shelf, shelf: Shelf, key: Vec<u8> },
     /// Asks which bureaus the roster has, whether or not they are running. The reply's body lists each instance's name and place,
     /// and then has the signed list of [disowned](alibi_records::Disowned) anchors, if there are any.
     Bureaus,
@@ -132,7 +138,7 @@ impl Request {
         match self {
             Self::Message { body, .. } => body,
             Self::Stream { step: Step::Exchange(exchange), .. } => &exchange.bytes,
-            Self::Stream { .. } | Self::Masthead { .. } | Self::Bureaus => &[],
+            Self::Stream { .. } | Self::Masthead { .. } | Self::HandOver { .. } | Self::Bureaus => &[],
         }
     }
 }
@@ -241,7 +247,7 @@ impl ServiceList {
             Request::Stream { step: Step::Open { host, port }, .. } => {
                 has(host, true) || has(&format!("{}:{port}", host.trim_end_matches('.')), true)
             }
-            Request::Stream { .. } | Request::Bureaus => true,
+            Request::Stream { .. } | Request::HandOver { .. } | Request::Bureaus => true,
             // Any bureau could answer, but her item will follow.
             Request::Masthead { .. } => has(crate::mail::SERVICE, true),
         }

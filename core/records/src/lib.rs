@@ -9,6 +9,7 @@ pub mod credential;
 mod disowned;
 pub mod footing;
 pub mod item;
+pub mod keyholders;
 pub mod lost_time;
 pub mod masthead;
 pub mod merkle;

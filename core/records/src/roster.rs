@@ -83,6 +83,16 @@ pub enum Role {
     Disowned {
         from: Day,
     },
+    /// An editor's [second key](crate::keyholders).
+    Spare {
+        editor: PublicKey,
+        /// All that she has had since it was signed. `None` is every story.
+        stories: Option<Vec<String>>,
+        /// The operator's.
+        signature: Signature,
+        /// She has said that it has left her home.
+        is_apart: bool,
+    },
 }
 
 impl Role {

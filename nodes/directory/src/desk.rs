@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use alibi_base::PublicKey;
 use alibi_protocol::mail::{Answer, Ask, Failure, MAX_ANSWER_BYTES, MAX_ASK_BYTES};
-use alibi_records::masthead::SignedMasthead;
+use alibi_records::keyholders::{Keyholders, Keyring, Spare};
+use alibi_records::receipts::same_story;
 use alibi_records::roster::{Member, Role, Roster};
 use alibi_replica::Unavailable;
 use alibi_rpc::{Call, Node};
@@ -25,10 +26,42 @@ pub struct GetMasthead {
 
 impl Call for GetMasthead {
     const NAME: &'static str = "directory.masthead";
-    type Reply = Result<Option<SignedMasthead>, Unavailable>;
+    type Reply = Result<Option<Keyring>, Unavailable>;
 }
 
-/// From an editor, who wants the names of these reporters. The reply is `None` for any other caller.
+/// From an editor or a spare, for one of its stories. The reply is `None` for any other.
+#[derive(Serialize, Deserialize)]
+pub struct GetKeyholders(pub String);
+
+impl Call for GetKeyholders {
+    const NAME: &'static str = "directory.keyholders";
+    const MAX_REPLY: usize = 1 << 20;
+    type Reply = Result<Option<Keyholders>, Unavailable>;
+}
+
+impl GetKeyholders {
+    pub(crate) fn answer(self, roster: &Roster, caller: &PublicKey) -> Option<Keyholders> {
+        let stories = roster.role(caller)?.stories()?;
+        let is_hers = stories.is_none_or(|all| all.iter().any(|story| same_story(story, &self.0)));
+        is_hers.then(|| Keyholders::of(roster, &self.0))
+    }
+}
+
+/// From an editor: this spare of hers has left her home. The reply says whether it is her spare.
+#[derive(Serialize, Deserialize)]
+pub struct SetApart(pub PublicKey);
+
+impl Call for SetApart {
+    const NAME: &'static str = "directory.set-apart";
+    type Reply = Result<bool, Unavailable>;
+}
+
+/// Her spare, if she has one.
+pub(crate) fn spare_of(roster: &Roster, editor: &PublicKey) -> Option<Spare> {
+    roster.members().filter_map(Member::as_spare).find(|spare| spare.editor == *editor)
+}
+
+/// From an editor, who wants the names of these reporters, or from a spare. The reply is `None` for any other caller.
 #[derive(Serialize, Deserialize)]
 pub struct GetNewsroom(pub Vec<PublicKey>);
 
@@ -46,17 +79,24 @@ pub struct Newsroom {
     pub bureaus: BTreeMap<String, Vec<PublicKey>>,
     /// Those asked for who are still enrolled.
     pub reporters: BTreeMap<PublicKey, String>,
+    pub spare: Option<Spare>,
+    /// Hers among [those of the roster](Roster::stories_with_one_key).
+    pub stories_with_one_key: Vec<Option<String>>,
 }
 
 impl GetNewsroom {
     pub(crate) fn answer(self, roster: &Roster, reporters: &Table, caller: &PublicKey) -> Option<Newsroom> {
-        let editor = roster.get(caller).filter(|member| matches!(member.role, Role::Editor { .. }))?.clone();
+        let editor = roster.get(caller).filter(|member| member.role.stories().is_some())?.clone();
         let mut bureaus = BTreeMap::<_, Vec<_>>::new();
         for instance in roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. })) {
             bureaus.entry(instance.name.clone()).or_default().push(instance.key);
         }
         let enrolled = self.0.iter().filter_map(|key| reporters.get(key)).filter(|member| member.role == Role::Client);
-        Some(Newsroom { editor, bureaus, reporters: enrolled.map(|it| (it.key, it.name)).collect() })
+        let reporters = enrolled.filter(|_| editor.as_spare().is_none()).map(|it| (it.key, it.name)).collect();
+        let mut stories_with_one_key = roster.stories_with_one_key();
+        stories_with_one_key
+            .retain(|story| story.as_ref().map_or(editor.role.stories() == Some(None), |story| editor.edits(story)));
+        Some(Newsroom { editor, bureaus, reporters, spare: spare_of(roster, caller), stories_with_one_key })
     }
 }
 
@@ -80,7 +120,12 @@ impl AskInbox {
 
     /// The endpoint takes a replica's word that the ask is allowed.
     pub(crate) async fn pass_on(self, node: Node, caller: Option<Role>) -> <Self as Call>::Reply {
-        if !matches!(caller, Some(Role::Editor { stories, .. }) if self.ask.is_for_editor_of(stories.as_deref())) {
+        let is_allowed = match caller {
+            Some(Role::Editor { stories, .. }) => self.ask.is_for_editor_of(stories.as_deref()),
+            Some(Role::Spare { stories, .. }) => self.ask.is_for_spare_of(stories.as_deref()),
+            _ => false,
+        };
+        if !is_allowed {
             return Ok(Some(Answer::Failed(Failure::NotYours)));
         }
         let Some(endpoint) = node.connected(self.endpoint) else { return Ok(None) };

@@ -15,7 +15,7 @@ use alibi_base::{Home, Peer, PublicKey, Stamp};
 use alibi_net::clock;
 use alibi_onion::NodeKeys;
 use alibi_onion::survey::Bond;
-use alibi_records::masthead::SignedMasthead;
+use alibi_records::keyholders::Keyring;
 use alibi_records::roster::Role;
 use alibi_records::snapshot::{Anchors, Delta, SignedHead, SnapshotId};
 use alibi_records::{Disowned, Network};
@@ -248,7 +248,7 @@ impl Follower {
     }
 
     /// For endpoints: who edits a story.
-    pub async fn masthead(&self, call: &GetMasthead) -> Result<Option<SignedMasthead>, Error> {
+    pub async fn masthead(&self, call: &GetMasthead) -> Result<Option<Keyring>, Error> {
         self.0.group().call_any(call, TIMEOUT).await
     }
 

@@ -14,7 +14,7 @@ use alibi_base::{BadInput, Home, Identity, PublicKey};
 use alibi_onion::NodeKeys;
 use alibi_onion::survey::Bond;
 use alibi_records::Network;
-use alibi_records::masthead::Masthead;
+use alibi_records::keyholders::Keyring;
 use alibi_records::roster::{Member, Role, Roster};
 use alibi_replica::{Group, GroupName, Options, Replica, Unavailable, Witnesses, Writer};
 use alibi_rpc::{Call, Error, Node};
@@ -30,7 +30,7 @@ use crate::calls::{
     Resurvey, SetFull, WriteNothing,
 };
 use crate::checkup::Examine;
-use crate::desk::{AskInbox, GetMasthead, GetNewsroom};
+use crate::desk::{AskInbox, GetKeyholders, GetMasthead, GetNewsroom, SetApart, spare_of};
 use crate::follower::canvass::Canvass;
 use crate::history::History;
 use crate::ledger::Order;
@@ -176,10 +176,12 @@ enum Callers {
     Followers,
     /// The same, for old snapshots.
     Historians,
-    /// Those who may read some of the log.
+    /// Those who may read some of the log, and spares, which find their way as editors do.
     Readers,
     /// Those, and the endpoints that ask on a reporter's behalf.
     Judges,
+    /// Editors and their spares.
+    Desks,
 }
 
 impl Server {
@@ -199,8 +201,9 @@ impl Server {
                 }
                 Callers::Gatekeepers => matches!(role(), Some(Role::Endpoint { .. } | Role::Log { .. })),
                 Callers::Shards => matches!(role(), Some(Role::Log { .. })),
-                Callers::Readers => matches!(role(), Some(Role::Editor { .. } | Role::Client)),
+                Callers::Readers => matches!(role(), Some(Role::Editor { .. } | Role::Spare { .. } | Role::Client)),
                 Callers::Judges => matches!(role(), Some(Role::Editor { .. } | Role::Client | Role::Endpoint { .. })),
+                Callers::Desks => role().is_some_and(|role| role.stories().is_some()),
                 Callers::Followers | Callers::Historians => {
                     role().is_some_and(|role| role.is_node() || matches!(role, Role::Editor { .. }))
                 }
@@ -221,7 +224,8 @@ impl Server {
             | Callers::Gatekeepers
             | Callers::Shards
             | Callers::Readers
-            | Callers::Judges => true,
+            | Callers::Judges
+            | Callers::Desks => true,
         }
     }
 
@@ -292,14 +296,20 @@ impl Server {
             server.tell(|state| shards(&state.view.roster)).await
         });
         self.serve(Callers::Endpoints, |server, _, GetMasthead { reporter, story, nonce }| async move {
-            let masthead =
-                server.tell(|state| Masthead::of(&state.view.roster, story, state.member(&reporter)?, nonce)).await?;
-            Ok(masthead.map(|masthead| masthead.sign(&server.signing_key)))
+            let (roster, asker) = server.tell(|state| (state.view.roster.clone(), state.member(&reporter))).await?;
+            Ok(asker.and_then(|asker| Keyring::of(&roster, story, asker, nonce, &server.signing_key)))
         });
-        self.serve(Callers::Readers, |server, caller, call: GetNewsroom| async move {
+        self.serve(Callers::Desks, |server, caller, call: GetKeyholders| async move {
+            server.tell(|state| call.answer(&state.view.roster, &caller)).await
+        });
+        self.serve(Callers::Desks, |server, editor, SetApart(spare)| async move {
+            server.replica.propose(&Command::SetApart { editor, spare }).await?;
+            server.tell(|state| spare_of(&state.view.roster, &editor).is_some_and(|it| it.key == spare)).await
+        });
+        self.serve(Callers::Desks, |server, caller, call: GetNewsroom| async move {
             server.tell(|state| call.answer(&state.view.roster, state.reporters.table(), &caller)).await
         });
-        self.serve(Callers::Readers, |server, caller, call: AskInbox| {
+        self.serve(Callers::Desks, |server, caller, call: AskInbox| {
             call.pass_on(server.node.clone(), server.role(&caller))
         });
         self.serve(Callers::Replicas, |server, _, Register(all)| async move {

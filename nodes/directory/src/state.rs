@@ -160,6 +160,7 @@ impl Machine for State {
                 }
             }
             Command::SetFull { replica, full } => self.set_full(&replica, full),
+            Command::SetApart { editor, spare } => self.set_apart(&editor, &spare),
             Command::ReleasedMarks(endpoint, change) => self.marks.change(&endpoint, change, &self.view.roster),
             Command::Recall(part) => self.recall_roster(part),
             Command::Succeed(succession) => self.succeed(succession),
@@ -427,6 +428,16 @@ impl State {
         self.record(Event::enrolling(enrolled));
     }
 
+    fn set_apart(&mut self, caller: &PublicKey, spare: &PublicKey) {
+        let Some(mut spare) = self.view.roster.get(spare).cloned() else { return };
+        if let Role::Spare { editor, is_apart: is_apart @ false, .. } = &mut spare.role
+            && editor == caller
+        {
+            *is_apart = true;
+            self.record(Event::enrolling(vec![spare]));
+        }
+    }
+
     fn succeed(&mut self, Succession { start, reached, last_order, key_changes, joinings, marks, closes }: Succession) {
         self.pass_on_marks(reached.map(|_| marks), start);
         let invitations = self.reporters.table().members().filter(|member| member.role == Role::Invitation);
@@ -450,9 +461,13 @@ impl State {
 
     /// A lost order may have revoked anyone. An editor could read the most, so the operator must name each again.
     fn close(&mut self) {
-        let editors = self.view.roster.members().filter(|member| matches!(member.role, Role::Editor { .. }));
-        let role = Role::auditor(Some(Vec::new()));
-        let enrolled = editors.map(|editor| Member { role: role.clone(), ..editor.clone() }).collect();
+        let mut enrolled = Vec::from_iter(self.view.roster.members().filter(|it| it.role.stories().is_some()).cloned());
+        for member in &mut enrolled {
+            match &mut member.role {
+                Role::Spare { stories, .. } => *stories = Some(Vec::new()),
+                role => *role = Role::auditor(Some(Vec::new())),
+            }
+        }
         self.record(Event::enrolling(enrolled));
         (self.is_closed, self.leapt_from) = (true, None);
     }

@@ -68,16 +68,21 @@ async fn disowned(directory: &Follower) -> Result<Option<Disowned>, alibi_direct
 
 /// Answers the directory's replicas, each of which has checked that its caller may ask that.
 pub fn serve(node: &Node, backend: Arc<Backend>, services: &BTreeMap<String, Service>) {
-    let inbox = services.get(mail::SERVICE).filter(|it| it.is_inbox(mail::SERVICE)).map(|it| it.address.clone());
+    let inbox = services.get(mail::SERVICE).cloned();
     let stored = backend.stored.clone();
     let is_replica = move |key: &PublicKey| backend.is_replica(key);
     node.serve(is_replica, move |_, AskInbox { ask, .. }| {
         let (inbox, stored) = (inbox.clone(), stored.clone());
-        async move {
-            let Some(inbox) = inbox else { return Ok(Some(Answer::Failed(mail::Failure::NoInbox))) };
-            Ok(Some(pass_on(&inbox, &stored, &ask).await.unwrap_or(Answer::Failed(mail::Failure::InboxDown))))
-        }
+        async move { Ok(Some(ask_inbox(inbox.as_ref(), &stored, &ask).await)) }
     });
+}
+
+/// With an editor's rights, of the service that has the inbox's name.
+pub async fn ask_inbox(service: Option<&Service>, stored: &Arc<Stored>, ask: &Ask) -> Answer {
+    let Some(inbox) = service.filter(|it| it.is_inbox(mail::SERVICE)) else {
+        return Answer::Failed(mail::Failure::NoInbox);
+    };
+    pass_on(&inbox.address, stored, ask).await.unwrap_or(Answer::Failed(mail::Failure::InboxDown))
 }
 
 /// What an editor stores is on the roll before she hears of it, as a reporter's item is.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use alibi_base::PublicKey;
 use alibi_inbox::roll;
+use alibi_protocol::mail::{self, Ask, ItemId, Kind, Label};
 use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request, Step};
 use alibi_stream::{Bell, Streams, end_cleanly};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -15,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::config::{Protocol, Service};
 use crate::connecting::{connect, connect_inbox};
+use crate::newsroom::ask_inbox;
 use crate::stored::Stored;
 
 /// The requests that one thread lets wait for one service.
@@ -48,6 +50,14 @@ impl Services {
         let reply = match request {
             Request::Message { service, body } => self.forward(&service, &body).await.map(Reply::Body),
             Request::Stream { id, step } => self.step(client, id, bell_for(id), step).await,
+            Request::HandOver { item, story, shelf, key } => {
+                let label = Label { kind: Kind::Key, id: ItemId::new(&client, item), shelf };
+                let inbox = self.listed.get(mail::SERVICE).map(|it| &it.service);
+                match ask_inbox(inbox, &self.stored, &Ask::put_key(story, label, key)).await {
+                    mail::Answer::Stored(_) => Ok(Reply::Done),
+                    _ => Err(Failure::NoReply),
+                }
+            }
             Request::Masthead { .. } | Request::Bureaus => Err(Failure::Malformed),
         };
         reply.unwrap_or_else(Reply::Failed)

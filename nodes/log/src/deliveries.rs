@@ -42,8 +42,6 @@ pub struct Deliveries {
     pub deliveries: Vec<Delivery>,
     /// Each with the day of an opening. One that was cut off, or is under way, has no delivery.
     pub attempts: Vec<(Attempt, Day)>,
-    /// Those of them that ended in a delivery.
-    pub delivering: Vec<Attempt>,
     pub next: u64,
     pub tree: TreeHead,
     /// Whether that was all that had been saved before the call.
@@ -71,7 +69,7 @@ pub(crate) async fn read(log: Arc<Reading>, reader: PublicKey, role: Role, asked
     let (size, tile_of) = (tree.size, |leaf| leaf - leaf % TILE_LEAVES);
     let search = move |view: &mut View| {
         let (began, mut leaf, mut deliveries) = (Instant::now(), tile_of(from), Vec::new());
-        let (mut attempts, mut delivering) = (Vec::new(), Vec::new());
+        let mut attempts = Vec::new();
         while leaf < size && began.elapsed() < READING_TIME {
             leaf = view.find(
                 |_, body| matches!(body, Body::Open { .. }),
@@ -80,13 +78,12 @@ pub(crate) async fn read(log: Arc<Reading>, reader: PublicKey, role: Role, asked
                 |context, day, stored| {
                     attempts.extend(context.session.attempt().map(|attempt| (attempt, day)));
                     if stored.body == Body::DELIVERY {
-                        delivering.extend(context.session.attempt());
                         deliveries.extend(Delivery::of(context.clone(), day));
                     }
                 },
             )?;
         }
-        Ok(Deliveries { deliveries, attempts, delivering, next: tile_of(leaf.min(size)), tree, is_last: leaf >= size })
+        Ok(Deliveries { deliveries, attempts, next: tile_of(leaf.min(size)), tree, is_last: leaf >= size })
     };
     log.with_view(size, search).await
 }

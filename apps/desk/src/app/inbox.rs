@@ -32,7 +32,7 @@ pub struct List {
     items: Vec<Fetched>,
     absent: Vec<Absent>,
     unfetched: Vec<(ItemId, String)>,
-    for_others: usize,
+    lone_key: Option<String>,
     stranded: Stranded,
     /// Each label that has been listed, with what its other spellings share.
     stories: BTreeSet<(String, String)>,
@@ -99,11 +99,11 @@ impl List {
 
     fn take(&mut self, report: anyhow::Result<Report>) {
         self.is_fetching = false;
-        let Report { items, unfetched, absent, for_others, stranded, troubles } = match report {
+        let Report { items, unfetched, absent, lone_key, stranded, troubles, .. } = match report {
             Ok(report) => report,
             Err(why) => return self.troubles = self.set_aside.iter().cloned().chain([format!("{why:#}")]).collect(),
         };
-        (self.items, self.absent, self.for_others, self.stranded) = (items, absent, for_others, stranded);
+        (self.items, self.absent, self.lone_key, self.stranded) = (items, absent, lone_key, stranded);
         self.note_stories();
         self.unfetched = unfetched.into_iter().map(|it| (it.id, format!("{:#}", it.why))).collect();
         if let Some(why) = troubles.iter().find(|why| why.is::<SetAside>()) {

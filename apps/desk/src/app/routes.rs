@@ -168,7 +168,7 @@ async fn reply(State(app): Shared, Path(id): Path<ItemId>, body: Body) -> Answer
 }
 
 async fn dismiss(State(app): Shared, Path(id): Path<ItemId>) -> Answer<()> {
-    app.desk.dismiss(&id.to_string()).await?;
+    app.desk.dismiss(&[id.to_string()]).await?;
     app.inbox.list.send_modify(|list| list.dismiss(id));
     app.watch.delivered.notify_one();
     Ok(())

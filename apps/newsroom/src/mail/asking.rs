@@ -6,8 +6,9 @@ use std::time::Duration;
 use alibi_base::codec;
 use alibi_protocol::mail::{self, Answer, Ask, Held, MAX_ANSWER_BYTES, Search};
 use alibi_protocol::service::{Failure, Reply, Request, UPLOAD_PORT};
-use alibi_protocol::upload::frame;
-use alibi_records::masthead::{Masthead, SignedMasthead};
+use alibi_protocol::upload::{UploadId, frame};
+use alibi_records::keyholders::{Keyholders, Keyring};
+use alibi_records::masthead::Masthead;
 use alibi_records::receipts::{Attempts, Day, ItemTag};
 use alibi_records::word::Grounds;
 use alibi_stream::{Carrier, PIECE_BYTES, Stream, StreamError};
@@ -61,16 +62,24 @@ pub async fn hang_up(line: &Line, stop_after: Option<u32>) -> anyhow::Result<()>
     Ok(())
 }
 
+/// Who edits a story: as the directory signed it, and as she has checked it.
+pub struct Editors {
+    pub keyring: Keyring,
+    pub masthead: Masthead,
+    pub holders: Keyholders,
+}
+
 /// As of a moment after this call began.
-pub async fn masthead(line: &Line, reporter: &Reporter, story: &str) -> anyhow::Result<(SignedMasthead, Masthead)> {
+pub async fn masthead(line: &Line, reporter: &Reporter, story: &str) -> anyhow::Result<Editors> {
     let nonce = rand::random();
     let reply = match line.call(Request::Masthead { story: story.into(), nonce }).await? {
         Reply::Failed(why) => return Err(why).context("cannot learn who edits the story"),
         reply => reply,
     };
-    let checked = codec::decode::<SignedMasthead>(reply.cargo()).ok().and_then(|signed| {
-        let masthead = signed.verify(&reporter.network, &reporter.identity.public(), story)?.clone();
-        (masthead.nonce == nonce).then_some((signed, masthead))
+    let checked = codec::decode::<Keyring>(reply.cargo()).ok().and_then(|keyring| {
+        let (masthead, holders) = keyring.verify(&reporter.network, &reporter.identity.public(), story)?;
+        let masthead = masthead.clone();
+        (masthead.nonce == nonce).then_some(Editors { keyring, masthead, holders })
     });
     checked
         .context("the bureau's list of the story's editors is old, or is not signed as it must be; tell the operator")
@@ -118,6 +127,16 @@ impl Counter {
         self.ask(&Ask::List(search)).await?;
         match self.answer(LIST_PATIENCE).await? {
             Answer::Listed(held) => Ok(held),
+            other => Err(other.into_failure().into()),
+        }
+    }
+
+    /// Whether the bureau has removed this parcel, which it does not list, on purpose.
+    pub async fn has_removed(&mut self, parcel: UploadId) -> anyhow::Result<bool> {
+        self.ask(&Ask::Inspect(parcel)).await?;
+        match self.answer(READ_PATIENCE).await? {
+            Answer::Failed(mail::Failure::Removed) => Ok(true),
+            Answer::Failed(mail::Failure::NoCopy) | Answer::Inspected => Ok(false),
             other => Err(other.into_failure().into()),
         }
     }

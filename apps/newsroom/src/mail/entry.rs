@@ -14,21 +14,22 @@ use std::time::{Duration, Instant, SystemTime};
 
 use alibi_base::{BadInput, PublicKey};
 use alibi_parcel::{
-    Contents, Cover, Draft, Heading, ItemHeading, Packable, Parcel, Unopened, discard, pack, syncing_behind,
+    Contents, Cover, CoverKey, Draft, Heading, ItemHeading, Packable, Parcel, Unopened, discard, lock_in, pack,
+    syncing_behind,
 };
 use alibi_proof::{Policy, Speed};
 use alibi_protocol::mail::{ItemId, Kind, Label, Shelf, ShelfKey};
 use alibi_protocol::upload::{Manifest, UploadId, measure};
 use alibi_records::Disowned;
 use alibi_records::item::Origin;
-use alibi_records::masthead::SignedMasthead;
 use alibi_records::receipts::{Attempts, Content, Day, ItemTag};
 use alibi_records::word::{Fall, Grounds};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
+use super::asking::Editors;
 use super::roster::Roster;
-use super::{Mailbox, Stuck, forbid_also};
+use super::{Keeping, Mailbox, Stuck, forbid_also};
 use crate::transfer::upload;
 use alibi_client::{Bureaus, Profile, Reporter, Settings};
 use alibi_client::{read_home_file as read, write_home_file as write};
@@ -65,7 +66,7 @@ pub struct Item {
     pub posted_ms: u64,
     pub files: usize,
     pub files_bytes: u64,
-    /// The editors to whom it is sealed. There are none until it first leaves.
+    /// The editors and spares to whom it is sealed. There are none until it first leaves.
     pub sealed_to: Vec<PublicKey>,
     pub state: State,
     /// It is stored, and asking after it has stopped at her `--stop-after`.
@@ -93,13 +94,15 @@ pub enum State {
     Waiting { trouble: Option<String> },
     /// Its session reached her `--stop-after`, so it does not go by itself.
     Stopped,
-    /// No editor was known to have it, when its bureau was last asked.
     Stored {
         bureau: String,
         facts: Facts,
         /// `None` until the log has said, which it has unless it was down, or an earlier release sent the item.
         #[serde(skip_serializing_if = "Option::is_none")]
         support: Option<Support>,
+        /// `None` until an editor is known to have it.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        keeping: Option<Keeping>,
     },
 }
 
@@ -177,7 +180,7 @@ impl Item {
 
     /// Its state, with no more called Proved than this list of disowned anchors allows.
     pub fn state_to_show(&self, disowned: Option<&Disowned>) -> State {
-        let State::Stored { bureau, facts, support } = self.state.clone() else { return self.state.clone() };
+        let State::Stored { bureau, facts, support, keeping } = self.state.clone() else { return self.state.clone() };
         let fallen = |content| Facts { all_proved: false, content, content_proved: false, ..facts };
         let facts = match self.fall(disowned) {
             None => facts,
@@ -187,7 +190,7 @@ impl Item {
                 Facts { unproved_round_trips, ..fallen(Content::NotProved) }
             }
         };
-        State::Stored { bureau, facts, support: None }
+        State::Stored { bureau, facts, support: None, keeping }
     }
 
     /// It is stored, an anchor has been disowned, and the log has not said which ones timed it.
@@ -198,6 +201,11 @@ impl Item {
     pub(super) fn fall(&self, disowned: Option<&Disowned>) -> Option<Fall> {
         let disowned = disowned.filter(|_| matches!(self.state, State::Stored { .. }))?;
         self.support().map_or(&Grounds::UNKNOWN, |support| &support.grounds).fall(disowned)
+    }
+
+    /// Why she still has it, if an editor has it too.
+    pub fn keeping(&self) -> Option<Keeping> {
+        if let State::Stored { keeping, .. } = self.state { keeping } else { None }
     }
 
     pub(super) fn support(&self) -> Option<&Support> {
@@ -344,6 +352,10 @@ impl Entry {
         &self.item
     }
 
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
     pub fn parcel(&self) -> PathBuf {
         self.folder.join(self.item.label().to_string())
     }
@@ -358,26 +370,29 @@ impl Entry {
         Ok(())
     }
 
-    /// Seals it to these editors, unless it has a sound cover for just those. A new cover makes a new upload.
-    pub fn address(
-        &mut self,
-        reporter: &Reporter,
-        masthead: SignedMasthead,
-        editors: Vec<PublicKey>,
-        mailbox: Shelf,
-    ) -> anyhow::Result<()> {
-        if self.has_sound_cover(reporter) && BTreeSet::from_iter(&self.item.sealed_to) == BTreeSet::from_iter(&editors)
-        {
+    /// Seals it to these editors and their spares. A new cover makes a new upload, so one that has begun is kept while all
+    /// of its keys remain, and the others can be handed its key.
+    pub fn address(&mut self, reporter: &Reporter, editors: &Editors, mailbox: Shelf) -> anyhow::Result<()> {
+        let keys = editors.holders.keys();
+        let [sealed_to, wanted] = [&self.item.sealed_to, &keys].map(BTreeSet::from_iter);
+        let may_hand_over = || {
+            let has_begun = self.item.begun_at.is_some() && !sealed_to.is_empty();
+            has_begun && sealed_to.is_subset(&wanted) && cover_key(&self.folder, &self.item, reporter).is_some()
+        };
+        if self.has_sound_cover(reporter) && (sealed_to == wanted || may_hand_over()) {
             return Ok(());
         }
-        let mut contents = contents(&self.folder, reporter)?;
+        let (mut contents, masthead) = (contents(&self.folder, reporter)?, editors.keyring.masthead.clone());
         // Her own cover has the tag that it was posted with.
         if let Some(origin) = self.item.origin {
             contents.statement = contents.statement.with_origin(&reporter.identity, origin);
         }
         let heading =
             Heading::Item(ItemHeading { masthead, mailbox, fetched: self.item.fetched_label(reporter).shelf });
-        let cover = Cover { contents, recipients: editors.clone(), heading }.seal(&reporter.identity)?;
+        let spares = editors.holders.spares.iter().map(|spare| spare.key);
+        let others = Vec::from_iter(spares.chain([contents.senders_key().public()]));
+        let cover = Cover { contents, recipients: editors.masthead.keys(), heading };
+        let cover = cover.seal_also_to(&others, &reporter.identity)?;
         self.change(|item| item.sealed_to.clear())?;
         let replace = |parcel: File| {
             parcel.set_len(self.item.body_bytes)?;
@@ -389,7 +404,7 @@ impl Entry {
             .open(self.parcel())
             .and_then(replace)
             .with_context(|| self.parcel().display().to_string())?;
-        self.change(|item| item.sealed_to = editors)
+        self.change(|item| item.sealed_to = keys)
     }
 
     /// Returns what reads its files through, against her own seal. That blocks.
@@ -472,6 +487,12 @@ pub fn contents(folder: &Path, reporter: &Reporter) -> anyhow::Result<Contents> 
 pub fn own_parcel(folder: &Path, reporter: &Reporter) -> anyhow::Result<Parcel<File>> {
     let (item, own) = (Item::read(folder)?, own_cover(folder, reporter)?);
     read_sealed(&folder.join(item.label().to_string()), |body| Ok(own.on_body(body, item.body_bytes)))
+}
+
+/// That of the editors' cover. `None` if her copy is damaged, or a release before 0.9.0 sealed it.
+pub fn cover_key(folder: &Path, item: &Item, reporter: &Reporter) -> Option<CoverKey> {
+    let lock = lock_in(File::open(folder.join(item.label().to_string())).ok()?).ok()?;
+    CoverKey::of(&lock, &contents(folder, reporter).ok()?.senders_key(), &[]).ok()
 }
 
 fn own_cover(folder: &Path, reporter: &Reporter) -> anyhow::Result<Parcel<File>> {

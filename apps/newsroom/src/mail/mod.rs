@@ -5,6 +5,7 @@ mod collecting;
 mod entry;
 mod fetched;
 mod joining;
+mod keeping;
 mod mailbox;
 mod outbox;
 mod proved;
@@ -25,6 +26,7 @@ pub use collecting::Collected;
 pub use entry::{Facts, Item, State, Support};
 pub use fetched::{Fallen, Fetched};
 pub(crate) use joining::forbid_also;
+pub use keeping::Keeping;
 pub use mailbox::{Mailbox, Reply};
 pub use outbox::{Listing, Outbox};
 pub use roster::ask as ask_for_roster;
@@ -61,13 +63,15 @@ pub enum News<'a> {
     Delayed(&'a anyhow::Error),
     /// Its bureau has no sound copy of it, or has left the network, so it goes again.
     Lost,
-    /// Nobody to whom it was sealed still edits its story, so it goes again.
+    /// None of its story's editors can open it, so it goes again.
     Orphaned,
     /// The operator has disowned an anchor that timed it, or may have.
     Disowned(Fall),
     /// Her date was ahead of the log's when she sealed it. So it has a new tag, and no longer this id.
     Renamed(ItemId),
-    /// An editor has it, and it has left the outbox.
+    /// An editor has it, but her copy stays.
+    Kept(Keeping),
+    /// An editor has it, two keys can open it, and it has left the outbox.
     Fetched,
 }
 

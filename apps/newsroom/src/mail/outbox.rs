@@ -1,4 +1,4 @@
-//! The outbox. An item stays in it, sealed, until an editor has it.
+//! The outbox. An item stays in it, sealed, until an editor has it and [two keys](super::keeping) can open it.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use alibi_base::BadInput;
 use alibi_parcel::{Packable, Parcel, discard, ids_in};
-use alibi_protocol::mail::{ItemId, Label, MOST_SOUGHT, Search};
-use alibi_protocol::upload::UploadId;
+use alibi_protocol::mail::{Held, ItemId, MOST_SOUGHT, Search};
 use alibi_records::Disowned;
 use alibi_records::receipts::{Attempts, Content};
 use alibi_records::word::Grounds;
@@ -18,9 +17,10 @@ use tokio::task::spawn_blocking;
 
 use super::asking::{Counter, Spent, Unjudged, attempts, has_no_inbox, in_session, is_spent, masthead};
 use super::entry::{self, Entry, TURN_POLL, UNASKED};
+use super::keeping::{Opens, Stored};
 use super::sending::{Attempt, Wanted};
 use super::{
-    Facts, Fetched, Host, Interrupted, Item, Mailbox, News, State, Stuck, Support, pause, roster, set_mark,
+    Facts, Fetched, Host, Interrupted, Item, Keeping, Mailbox, News, State, Stuck, Support, pause, roster, set_mark,
     unless_stopped,
 };
 use crate::disownings;
@@ -42,12 +42,20 @@ pub struct Outbox<'a> {
 
 #[derive(Debug, Default)]
 pub struct Listing {
-    /// The oldest first.
+    /// Those that no editor has yet, the oldest first.
     pub items: Vec<Item>,
+    /// Those that an editor has, and of which she [keeps](Item::keeping) her copy.
+    pub kept: Vec<Item>,
     /// One holds up no other.
     pub damaged: Vec<Unreadable>,
     /// To [show](Item::state_to_show) them by.
     pub disowned: Option<Disowned>,
+}
+
+impl Listing {
+    fn all(self) -> impl Iterator<Item = Item> {
+        self.kept.into_iter().chain(self.items)
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -60,9 +68,14 @@ pub struct Unreadable {
 /// What a bureau has said about some items.
 #[derive(Default)]
 struct Standing {
-    held: BTreeSet<Label>,
-    parcels: BTreeSet<UploadId>,
-    orphaned: BTreeSet<ItemId>,
+    /// Those that an editor has.
+    fetched: BTreeSet<ItemId>,
+    /// Of those whose last parcels it has.
+    opens: HashMap<ItemId, Opens>,
+    /// Those whose parcels it removed on purpose after an editor had them.
+    removed: BTreeSet<ItemId>,
+    /// Whether it is not the items' own, and so can tell only which were fetched.
+    is_another: bool,
     /// What the log has of those whose anchors she lacked.
     counted: HashMap<ItemId, (Attempts, Grounds)>,
     has_no_inbox: bool,
@@ -94,6 +107,7 @@ impl<'a> Outbox<'a> {
             }
         }
         listing.items.sort_by_key(|item| (item.posted_ms, item.id));
+        listing.kept = listing.items.extract_if(.., |item| item.keeping().is_some()).collect();
         Ok(listing)
     }
 
@@ -101,7 +115,7 @@ impl<'a> Outbox<'a> {
     pub fn hidden_from(&self) -> anyhow::Result<Option<Hiding>> {
         let mut hiding = Mailbox::of(self.reporter).settings()?.hidden_from();
         if let Some(Hiding { policy, .. }) = &mut hiding {
-            self.list()?.items.iter().filter_map(Item::policy).for_each(|own| super::forbid_also(policy, own));
+            self.list()?.all().filter_map(|item| item.terms.policy).for_each(|own| super::forbid_also(policy, &own));
             policy.check().context("your policy and those of your items are too large together")?;
         }
         Ok(hiding)
@@ -152,7 +166,7 @@ impl<'a> Outbox<'a> {
     pub async fn check_names(&self, bureaus: &Bureaus, host: &impl Host) -> anyhow::Result<()> {
         let mut known = self.reporter.known_bureaus()?;
         if !bureaus.are_among(&known)
-            && let Some(latest) = self.list()?.items.last()
+            && let Some(latest) = self.list()?.all().last()
         {
             let profile = latest.profile(self.reporter, None)?;
             let unknown = format!("you know of no bureau {bureaus}, and the network cannot be asked");
@@ -204,10 +218,10 @@ impl<'a> Outbox<'a> {
     }
 
     /// Asks after the items that are stored, and then tries once to send each that waits. Returns whether nothing was
-    /// delayed, but for items that are [`Stuck`].
+    /// delayed, but for items that are [`Stuck`], or that an editor has.
     pub async fn tend(&self, but_for: Option<ItemId>, host: &impl Host) -> anyhow::Result<bool> {
         let (mut groups, mut is_well) = (Vec::<(String, Vec<Item>)>::new(), true);
-        for item in self.list()?.items.into_iter().filter(|item| Some(item.id) != but_for) {
+        for item in self.list()?.all().filter(|it| Some(it.id) != but_for && it.keeping() != Some(Keeping::Removed)) {
             let State::Stored { bureau, .. } = &item.state else { continue };
             match groups.iter_mut().find(|(at, items)| at == bureau && items[0].is_asked_after_like(&item)) {
                 Some((_, items)) => items.push(item),
@@ -222,19 +236,22 @@ impl<'a> Outbox<'a> {
                 if why.is::<Spent>() {
                     self.stop_asking()?;
                 }
-                delayed(host, &items[0], why.context(format!("cannot ask whether the bureau {bureau} still has it")))?;
-                is_well = false;
+                let unfetched = items.iter().find(|item| item.keeping().is_none());
+                let why = why.context(format!("cannot ask whether the bureau {bureau} still has it"));
+                delayed(host, unfetched.unwrap_or(&items[0]), why)?;
+                is_well &= unfetched.is_none();
             }
         }
         Ok(self.send_waiting(host).await? && is_well)
     }
 
-    /// Tends it until it is empty, but for items that have stopped.
-    pub async fn watch(&self, host: &impl Host) -> anyhow::Result<()> {
+    /// Tends it until editors have all but the items that have stopped, and with `until_released`, until her copies have gone too.
+    pub async fn watch(&self, until_released: bool, host: &impl Host) -> anyhow::Result<()> {
         let (mut wait, mut before) = (FIRST_WAIT, Vec::new());
         loop {
             let known = self.ids()?;
-            let (is_well, items) = (self.tend(None, host).await?, self.list()?.items);
+            let (is_well, Listing { mut items, kept, .. }) = (self.tend(None, host).await?, self.list()?);
+            items.extend(kept.into_iter().filter(|item| until_released && item.keeping() != Some(Keeping::Removed)));
             if items.iter().all(|item| item.state == State::Stopped || item.is_unasked) {
                 return Ok(());
             }
@@ -316,16 +333,16 @@ impl<'a> Outbox<'a> {
         let profile = items[0].profile(reporter, None)?;
         let mut others = BTreeSet::from_iter(roster::Roster::known_to(reporter)?.outside(&profile.policy));
         others.remove(bureau);
-        if others.is_empty() {
+        let items = &Vec::from_iter(items.iter().filter(|item| item.keeping().is_none()).cloned());
+        if others.is_empty() || items.is_empty() {
             return Err(why);
         }
         let standing =
             match self.ask(reporter, Profile { bureaus: Bureaus::Named(others), ..profile }, items, host).await {
                 Err(stop) if stop.is::<Spent>() || stop.is::<Interrupted>() => return Err(stop),
-                standing => standing.unwrap_or_default(),
+                standing => Standing { is_another: true, ..standing.unwrap_or_default() },
             };
-        let is_fetched = |item: &&Item| standing.held.contains(&item.fetched_label(reporter));
-        let fetched = Vec::from_iter(items.iter().filter(is_fetched).cloned());
+        let fetched = Vec::from_iter(items.iter().filter(|item| standing.fetched.contains(&item.id)).cloned());
         self.heed(&fetched, &standing, host).await?;
         if fetched.len() == items.len() { Ok(()) } else { Err(why) }
     }
@@ -372,23 +389,39 @@ impl<'a> Outbox<'a> {
         let disowned = disownings::known(self.reporter);
         for item in items {
             let item = &self.with_count(item, standing)?;
-            match item.fall(disowned.as_ref()) {
+            // Her note speaks for one that an editor has.
+            match item.fall(disowned.as_ref()).filter(|_| item.keeping().is_none()) {
                 Some(_) if item.support().is_none() => host.tell(item, News::Delayed(&Unjudged.into())),
                 Some(fall) => host.tell(item, News::Disowned(fall)),
                 None => {}
             }
-            let news = match item.stored_as.is_some_and(|parcel| standing.parcels.contains(&parcel)) {
-                _ if standing.held.contains(&item.fetched_label(self.reporter)) => News::Fetched,
-                false => News::Lost,
-                true if standing.orphaned.contains(&item.id) => News::Orphaned,
-                true if self.went_damaged(item, host).await? => News::Lost,
-                true => continue,
+            let news = match (standing.fetched.contains(&item.id), standing.opens.get(&item.id)) {
+                (true, Some(Opens::TwoKeys)) => News::Fetched,
+                (true, Some(Opens::OneKey | Opens::Nobody)) => News::Kept(Keeping::OneKey),
+                (true, _) if standing.is_another => News::Kept(Keeping::Unconfirmed),
+                (true, None) if standing.removed.contains(&item.id) => News::Kept(Keeping::Removed),
+                (_, None) => News::Lost,
+                (_, Some(Opens::Nobody | Opens::NoEditor)) => News::Orphaned,
+                (false, _) if self.went_damaged(item, host).await? => News::Lost,
+                (false, _) => continue,
             };
+            if matches!(news, News::Kept(why) if item.keeping() == Some(why) && !standing.counted.contains_key(&item.id))
+            {
+                continue;
+            }
             let Some(mut entry) = Entry::take(&self.folder, item.id)?.filter(|it| it.item() == item) else { continue };
             match news {
                 News::Fetched => {
                     Fetched::of(self.reporter).note(item)?;
                     entry.remove()?
+                }
+                News::Kept(why) => {
+                    Fetched::of(self.reporter).note(item)?;
+                    entry.change(|item| {
+                        if let State::Stored { keeping, .. } = &mut item.state {
+                            *keeping = Some(why);
+                        }
+                    })?
                 }
                 _ => entry.change(|item| {
                     item.state = State::Waiting { trouble: None };
@@ -420,7 +453,7 @@ impl<'a> Outbox<'a> {
     /// Of every stored item that has a limit, since a session for the next would meet the same trouble.
     fn stop_asking(&self) -> anyhow::Result<()> {
         let is_limited = |item: &Item| matches!(item.state, State::Stored { .. }) && item.terms.stop_after.is_some();
-        self.list()?.items.into_iter().filter(is_limited).try_for_each(|item| self.mark(item.id, UNASKED, true))
+        self.list()?.all().filter(is_limited).try_for_each(|item| self.mark(item.id, UNASKED, true))
     }
 
     fn mark(&self, id: ItemId, mark: &str, is_set: bool) -> anyhow::Result<()> {
@@ -437,11 +470,21 @@ impl<'a> Outbox<'a> {
 
     async fn standing(&self, line: &Line, items: &[Item]) -> anyhow::Result<Standing> {
         let (mut standing, mut editors) = (Standing::default(), HashMap::default());
+        let mut listed = HashMap::<_, Vec<Held>>::from_iter(items.iter().map(|item| (item.id, Vec::new())));
         let list = async |counter: &mut Counter| {
             for some in items.chunks(MOST_SOUGHT) {
                 let held = counter.list(Search::Items(some.iter().map(|item| item.id).collect())).await?;
-                standing.held.extend(held.iter().map(|held| held.label));
-                standing.parcels.extend(held.iter().map(|held| held.file));
+                held.into_iter().for_each(|held| listed.entry(held.label.id).or_default().push(held));
+            }
+            for item in items {
+                let (held, word) = (&listed[&item.id], item.fetched_label(self.reporter));
+                if item.keeping().is_none() && held.iter().all(|held| held.label != word) {
+                    continue;
+                }
+                standing.fetched.insert(item.id);
+                if let Some(gone) = item.stored_as.filter(|parcel| held.iter().all(|held| held.file != *parcel)) {
+                    standing.removed.extend(counter.has_removed(gone).await?.then_some(item.id));
+                }
             }
             Ok(())
         };
@@ -451,19 +494,22 @@ impl<'a> Outbox<'a> {
             let Some(counted) = attempts(line, item.tag, item.first_day()).await else { break };
             standing.counted.insert(item.id, counted);
         }
-        for item in items.iter().filter(|item| !standing.held.contains(&item.fetched_label(self.reporter))) {
+        for item in items {
+            let held = &listed[&item.id];
+            let Some(&parcel) = held.iter().find(|held| Some(held.file) == item.stored_as) else { continue };
             if !editors.contains_key(&item.story) {
-                editors.insert(&item.story, masthead(line, self.reporter, &item.story).await?.1.keys());
+                editors.insert(&item.story, masthead(line, self.reporter, &item.story).await?.holders);
             }
-            if !item.sealed_to.iter().any(|key| editors[&item.story].contains(key)) {
-                standing.orphaned.insert(item.id);
-            }
+            let (folder, labels) =
+                (self.folder.join(item.id.to_string()), Vec::from_iter(held.iter().map(|it| it.label)));
+            let stored = Stored { item, parcel, folder: &folder, reporter: self.reporter };
+            standing.opens.insert(item.id, stored.hand_over(line, &editors[&item.story], &labels).await);
         }
         Ok(standing)
     }
 
     fn change_all(&self, change: impl Fn(&mut Item)) -> anyhow::Result<()> {
-        for item in self.list()?.items {
+        for item in self.list()?.all() {
             let mut changed = item.clone();
             change(&mut changed);
             if changed != item

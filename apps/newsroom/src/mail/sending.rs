@@ -4,7 +4,7 @@ mod shunning;
 
 use std::time::Duration;
 
-use alibi_records::masthead::{Masthead, SignedMasthead};
+use alibi_protocol::mail::Held;
 use alibi_records::receipts::Day;
 use anyhow::{Context, anyhow};
 use tokio::sync::Notify;
@@ -12,8 +12,9 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use self::shunning::Shunned;
-use super::asking::{CLOSE_PATIENCE, Spent, is_spent, masthead};
+use super::asking::{CLOSE_PATIENCE, Editors, Spent, is_spent, masthead};
 use super::entry::Entry;
+use super::keeping::Stored;
 use super::{Facts, Host, Interrupted, Mailbox, News, State, Support, roster, unless_stopped};
 use crate::transfer::upload::{Guard, Progress, Upload, earlier_day, is_too_early};
 use crate::transfer::{Account, Earlier, Line, Tally};
@@ -204,7 +205,7 @@ impl<H: Host> Attempt<'_, H> {
                 grounds: grounds.clone(),
             });
         self.entry.change(|item| {
-            item.state = State::Stored { bureau: bureau.clone(), facts, support };
+            item.state = State::Stored { bureau: bureau.clone(), facts, support, keeping: None };
             item.stored_as = stored_as;
         })?;
         let sent = Sent { account: upload.settle(&tally, is_closed, earlier), bureau, tally, closed };
@@ -215,13 +216,12 @@ impl<H: Host> Attempt<'_, H> {
     /// Every attempt asks who the editors are, and again just before the cover goes, so nothing leaves that a revoked one could open.
     async fn upload(&mut self, line: &Line, profile: Profile) -> anyhow::Result<(Upload, String)> {
         let is_first = self.entry.begin_attempt()? && self.has_made_tag;
-        let (signed, masthead) =
-            unless_stopped(self.host, editors(line, self.reporter, &self.entry.item().story)).await?;
+        let editors = unless_stopped(self.host, editors(line, self.reporter, &self.entry.item().story)).await?;
         let (bureau, mailbox) =
             (line.client().last_bureau().context("no bureau has answered")?, Mailbox::of(self.reporter));
         line.client().keep_to(bureau.clone());
         mailbox.expect_replies_at(&bureau, &profile.policy)?;
-        self.entry.address(self.reporter, signed, masthead.keys(), mailbox.key().shelf())?;
+        self.entry.address(self.reporter, &editors, mailbox.key().shelf())?;
         let is_hasty = self.entry.item().begun_at.is_none() && self.may_leave(&bureau);
         self.entry.change(|item| item.begun_at = Some(bureau.clone()))?;
         let (parcel, reporter) = (self.entry.parcel(), self.reporter.clone());
@@ -233,10 +233,13 @@ impl<H: Host> Attempt<'_, H> {
         };
         let upload = unless_stopped(self.host, async { spawn_blocking(prepare).await? }).await?;
         let item = self.entry.item();
-        self.host.tell(item, News::Leaving(&masthead, upload.manifest().size));
+        self.host.tell(item, News::Leaving(&editors.masthead, upload.manifest().size));
+        let holders = parking_lot::Mutex::new(editors.holders);
         let are_editors_still = || async {
-            let editors = super::asking::masthead(line, self.reporter, &item.story).await?.1.keys();
-            let remain = item.sealed_to.iter().all(|key| editors.contains(key));
+            let now = masthead(line, self.reporter, &item.story).await?.holders;
+            let keys = now.keys();
+            *holders.lock() = now;
+            let remain = item.sealed_to.iter().all(|key| keys.contains(key));
             anyhow::ensure!(remain, "an editor has left its story, so it is sealed afresh");
             Ok(())
         };
@@ -261,7 +264,13 @@ impl<H: Host> Attempt<'_, H> {
         if sent.is_err() && upload.may_have_arrived() {
             self.host.tell(item, News::MayHaveArrived);
         }
-        sent.map(|_| (upload, bureau))
+        sent?;
+        // Whatever this leaves undone is done when the item is next asked after.
+        let parcel = Held { label: item.label(), file: upload.id(), size: upload.manifest().size };
+        let (stored, holders) =
+            (Stored { item, parcel, folder: self.entry.folder(), reporter: self.reporter }, holders.into_inner());
+        unless_stopped(self.host, async { Ok(stored.hand_over(line, &holders, &[]).await) }).await.ok();
+        Ok((upload, bureau))
     }
 
     /// The note is only for her to read, so a home that cannot be written may lose it.
@@ -272,12 +281,12 @@ impl<H: Host> Attempt<'_, H> {
     }
 }
 
-async fn editors(line: &Line, reporter: &Reporter, story: &str) -> anyhow::Result<(SignedMasthead, Masthead)> {
-    let (signed, masthead) = masthead(line, reporter, story).await?;
-    if masthead.editors.is_empty() {
-        return Err(if masthead.unsigned > 0 { Stuck::Unsigned } else { Stuck::NoEditor(masthead.story) }.into());
+async fn editors(line: &Line, reporter: &Reporter, story: &str) -> anyhow::Result<Editors> {
+    let editors = masthead(line, reporter, story).await?;
+    if editors.masthead.editors.is_empty() {
+        return Err(if editors.masthead.unsigned > 0 { Stuck::Unsigned } else { Stuck::NoEditor(story.into()) }.into());
     }
-    Ok((signed, masthead))
+    Ok(editors)
 }
 
 async fn unless_wanted<T>(

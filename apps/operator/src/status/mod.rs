@@ -13,6 +13,7 @@ use std::fmt;
 use std::time::Duration;
 
 use alibi_directory::calls::Extract;
+use alibi_records::keyholders::in_words;
 use bureaus::Instance;
 use futures_util::future::join_all;
 use groups::GroupState;
@@ -119,9 +120,15 @@ impl Session {
         let problems =
             closed.into_iter().chain(strays.keys().map(forgotten)).chain(self.unwitnessed(&groups).await).collect();
         let unsigned = view.roster.members().any(|member| member.is_unsigned_editor());
-        let notes = Vec::from_iter(
+        let mut notes = Vec::from_iter(
             unsigned.then(|| "some editors get no items until you run `alibi admin sign-editors`".into()),
         );
+        notes.extend(Some(in_words(&view.roster.stories_with_one_key())).filter(|it| !it.is_empty()).map(|stories| {
+            format!(
+                "only one key opens the items of {stories}, so their senders keep their copies: have the editor run \
+                 `alibi desk spare`, or give the story a second editor"
+            )
+        }));
         Ok(Status { problems, notes, groups, bureaus: bureaus?, listing: Some(listing?), ..Status::default() })
     }
 }

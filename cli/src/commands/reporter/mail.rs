@@ -146,7 +146,7 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
         outbox.resume()?;
     }
     let tended = match sends {
-        true if asked.watch => outbox.watch(&Terminal::new(&asked.way_in)?).await.map(|()| true),
+        true if asked.watch => outbox.watch(false, &Terminal::new(&asked.way_in)?).await.map(|()| true),
         true => outbox.tend(None, &Terminal::new(&asked.way_in)?).await,
         false => Ok(true),
     };
@@ -157,16 +157,17 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
     }
     let (listing, is_judged) = (outbox.list()?, unjudged.is_none());
     let disowned = listing.disowned.as_ref();
-    asked.json.note(json!({ "items": Vec::from_iter(listing.items.iter().map(|item| in_json(item, disowned))) }));
+    let listed = |items: &[Item]| Vec::from_iter(items.iter().map(|item| in_json(item, disowned)));
+    asked.json.note(json!({ "items": listed(&listing.items), "kept": listed(&listing.kept) }));
     if !asked.json.wanted {
-        listing.items.iter().for_each(|item| println!("{}", in_words(item, disowned)));
+        listing.kept.iter().chain(&listing.items).for_each(|item| println!("{}", in_words(item, disowned)));
     }
     tell_fallen(&reporter, unjudged, &asked.json)?;
     for why in &listing.damaged {
         eprintln!("alibi: {why}; `alibi outbox --remove {:.8}` gives it up", why.id);
     }
     anyhow::ensure!(listing.damaged.is_empty(), "some items' entries cannot be read");
-    if listing.items.is_empty() {
+    if listing.items.is_empty() && listing.kept.is_empty() {
         eprintln!("The outbox is empty.");
     }
     let waiting = listing.items.iter().filter(|item| !matches!(item.state, State::Stored { .. })).count();
@@ -230,7 +231,10 @@ fn tell_fallen(reporter: &Reporter, unjudged: Option<anyhow::Error>, json: &Json
     json.note(json!({ "fallen": fallen, "unjudged": unjudged }));
     for Fallen { id, posted_ms, is_certain } in fallen {
         let which = format!("{id:.8}, which you sent at {}", time_in_words(posted_ms));
-        eprintln!("{} `alibi outbox --remove {id:.8}` ends this notice.", fall_in_words(&which, is_certain));
+        eprintln!(
+            "{} `alibi outbox --remove {id:.8}` ends this notice, and destroys any copy that you keep.",
+            fall_in_words(&which, is_certain)
+        );
     }
     Ok(())
 }
@@ -268,6 +272,7 @@ fn in_words(item: &Item, disowned: Option<&Disowned>) -> String {
         State::Waiting { trouble: None } => "waiting".to_owned(),
         State::Waiting { trouble: Some(why) } => format!("waiting: {why}"),
         State::Stopped => "stopped at your --stop-after; `alibi outbox --resume` lets it go on".to_owned(),
+        State::Stored { keeping: Some(why), .. } => format!("an editor has it, but {why}"),
         State::Stored { bureau, facts, .. } => {
             let stop = if item.is_unasked { format!("; {UNASKED}") } else { String::new() };
             format!("stored at {bureau}, for an editor to fetch; as last judged, {}{stop}", facts_in_words(facts))
@@ -374,7 +379,7 @@ impl Host for Terminal<'_> {
                 }
             }
             News::Lost => eprintln!("Its bureau no longer has {id:.8}, or has it only damaged, so it goes again."),
-            News::Orphaned => eprintln!("Nobody to whom {id:.8} was sealed still edits its story, so it goes again."),
+            News::Orphaned => eprintln!("No present editor of its story can open {id:.8}, so it goes again."),
             News::Disowned(fall) => {
                 eprintln!("{}", fall_in_words(&format!("{id:.8}"), matches!(fall, Fall::Certain(_))))
             }
@@ -382,7 +387,8 @@ impl Host for Terminal<'_> {
                 self.renamed.set(Some(id));
                 eprintln!("This machine's date is ahead of the log's, so the item {former:.8} is now {id}.")
             }
-            News::Fetched => eprintln!("An editor has {id:.8}, so it leaves your outbox."),
+            News::Kept(why) => eprintln!("An editor has {id:.8}, but {why}."),
+            News::Fetched => eprintln!("An editor has {id:.8}, and two keys can open it, so it leaves your outbox."),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use alibi_base::{PublicKey, Signature};
 use alibi_proof::Disc;
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +24,8 @@ pub enum Role {
     FullLog { shard: u16, address: SocketAddr },
     UnstartedLog { shard: u16, address: SocketAddr },
     Disowned { from: Day },
-    SignedEditor { stories: Option<Vec<String>>, signatures: Vec<alibi_base::Signature> },
+    SignedEditor { stories: Option<Vec<String>>, signatures: Vec<Signature> },
+    Spare { editor: PublicKey, stories: Option<Vec<String>>, signature: Signature, is_apart: bool },
 }
 
 impl From<super::Role> for Role {
@@ -41,6 +43,9 @@ impl From<super::Role> for Role {
             super::Role::Log { shard, address, started: false, .. } => Self::UnstartedLog { shard, address },
             super::Role::Log { shard, address, full: false, .. } => Self::Log { shard, address },
             super::Role::Log { shard, address, full: true, .. } => Self::FullLog { shard, address },
+            super::Role::Spare { editor, stories, signature, is_apart } => {
+                Self::Spare { editor, stories, signature, is_apart }
+            }
             super::Role::Banned => Self::Banned,
             super::Role::Disowned { from } => Self::Disowned { from },
         }
@@ -62,6 +67,9 @@ impl From<Role> for super::Role {
             Role::Log { shard, address } => Self::Log { shard, address, full: false, started: true },
             Role::FullLog { shard, address } => Self::Log { shard, address, full: true, started: true },
             Role::UnstartedLog { shard, address } => Self::Log { shard, address, full: false, started: false },
+            Role::Spare { editor, stories, signature, is_apart } => {
+                Self::Spare { editor, stories, signature, is_apart }
+            }
             Role::Banned => Self::Banned,
             Role::Disowned { from } => Self::Disowned { from },
         }

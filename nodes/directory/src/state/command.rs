@@ -97,4 +97,9 @@ pub enum Command {
     Learn(Vec<Fact>),
     /// The witnesses have every endpoint's marks, or else a doubt, as of this `sound_from`.
     Vouch(u64),
+    /// An editor's word that her spare has left her home.
+    SetApart {
+        editor: PublicKey,
+        spare: PublicKey,
+    },
 }

@@ -126,7 +126,9 @@ impl Bureau {
             }
             Request::Stream { id, .. } if self.streams.contains(&id) => Reply::Done,
             Request::Stream { .. } => Reply::Failed(Failure::StreamGone),
-            Request::Masthead { .. } | Request::Bureaus => Reply::Failed(Failure::NoDirectory),
+            Request::Masthead { .. } | Request::HandOver { .. } | Request::Bureaus => {
+                Reply::Failed(Failure::NoDirectory)
+            }
         })
     }
 

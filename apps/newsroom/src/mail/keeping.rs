@@ -1,0 +1,81 @@
+//! Why she keeps her copy of an item that an editor has, and handing its key to the story's new editors meanwhile.
+//!
+//! An editor's own copy and key are on one machine. So the item is safe only once a second key opens it at the bureau.
+
+use std::path::Path;
+
+use alibi_base::PublicKey;
+use alibi_client::Reporter;
+use alibi_protocol::mail::{Held, Label};
+use alibi_protocol::service::{Reply, Request};
+use alibi_records::keyholders::Keyholders;
+use alibi_stream::Carrier;
+use serde::{Deserialize, Serialize};
+
+use super::Item;
+use super::entry::cover_key;
+use crate::transfer::Line;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Keeping {
+    #[error(
+        "your copy stays, since only one key opens it at the bureau. It goes once its editor has run `alibi desk spare`, \
+         or a second editor can open it"
+    )]
+    OneKey,
+    #[error("your copy stays until its bureau says that it still has the item, for two keys to open")]
+    Unconfirmed,
+    #[error("its bureau has since removed it on purpose, so your copy stays until you remove it")]
+    Removed,
+}
+
+/// How many of a story's present keys open a parcel.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Opens {
+    /// The story has no editor.
+    Nobody,
+    /// It has editors, and the item must be sealed afresh for them.
+    NoEditor,
+    OneKey,
+    TwoKeys,
+}
+
+/// An item's parcel at a bureau, and her own copy of it.
+pub struct Stored<'a> {
+    pub item: &'a Item,
+    pub parcel: Held,
+    pub folder: &'a Path,
+    pub reporter: &'a Reporter,
+}
+
+impl Stored<'_> {
+    /// Hands its key to each holder who lacks it. `listed` is what the bureau has of the item.
+    pub async fn hand_over(&self, line: &Line, holders: &Keyholders, listed: &[Label]) -> Opens {
+        let Self { item, parcel, folder, reporter } = self;
+        let (mut opening, mut lacking) = (item.sealed_to.clone(), Vec::new());
+        for holder in holders.keys().into_iter().filter(|key| !item.sealed_to.contains(key)) {
+            let label = parcel.key_label(&reporter.identity, &holder);
+            if listed.contains(&label) { opening.push(holder) } else { lacking.push((holder, label)) }
+        }
+        let key = lacking.first().and_then(|_| cover_key(folder, item, reporter));
+        for (holder, Label { shelf, .. }) in lacking {
+            let has_key = match key.and_then(|key| key.seal_to(holder).ok()) {
+                Some(key) => {
+                    let request = Request::HandOver { item: item.tag, story: parcel.label.shelf, shelf, key };
+                    matches!(line.call(request).await, Ok(Reply::Done))
+                }
+                // She cannot give it herself if a release before 0.9.0 sealed it, so she takes an editor's word.
+                None => listed.iter().any(|label| parcel.is_opened_by(label, &holder)),
+            };
+            opening.extend(has_key.then_some(holder));
+        }
+        let opens = |key: &PublicKey| opening.contains(key);
+        match &holders.editors[..] {
+            [] => Opens::Nobody,
+            _ if holders.are_two(opens) => Opens::TwoKeys,
+            editors if editors.iter().any(|card| opens(&card.key)) => Opens::OneKey,
+            _ => Opens::NoEditor,
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Enrolling editors and their [spares](alibi_records::keyholders), and giving them stories.
+
+use std::path::Path;
+
+use alibi_base::{BadInput, Home, Identity, PublicKey, files};
+use alibi_records::keyholders::SPARE_FILE;
+use alibi_records::receipts::{check_story, same_story};
+use alibi_records::roster::{Member, Role, Roster};
+use anyhow::ensure;
+
+use crate::Session;
+use crate::layout::check_persons_name;
+use crate::people::check_people;
+use crate::session::{Change, find};
+use crate::unfinished::Unfinished;
+
+fn check_stories(stories: &Option<Vec<String>>) -> Result<(), BadInput> {
+    stories.iter().flatten().try_for_each(|story| check_story(story))
+}
+
+fn spares_of<'a>(roster: &'a Roster, editor: &'a PublicKey) -> impl Iterator<Item = &'a Member> {
+    roster.members().filter(|member| member.as_spare().is_some_and(|spare| spare.editor == *editor))
+}
+
+/// The spare, with these stories besides its own.
+fn widened(spare: &Member, more: Option<&[String]>) -> Member {
+    let mut spare = spare.clone();
+    if let Role::Spare { stories, .. } = &mut spare.role {
+        *stories = stories.take().zip(more).map(|(own, more)| {
+            let new = more.iter().filter(|story| !own.iter().any(|it| same_story(it, story)));
+            own.iter().chain(new).cloned().collect()
+        });
+    }
+    spare
+}
+
+impl Session {
+    /// Enrols an editor and her spare, and writes her home. `None` gives her every story.
+    pub async fn add_editor(&self, name: &str, stories: Option<Vec<String>>, out: &Path) -> anyhow::Result<()> {
+        check_stories(&stories)?;
+        check_persons_name(name)?;
+        let (network, view) = self.present_keys().await?;
+        check_people(&view.roster, &[name])?;
+        let (unfinished, home) = (Unfinished::begin(out)?, Home::new(out));
+        // An earlier try may have enrolled its keys.
+        let key_at = |path: &Path| {
+            let key = Identity::read(path).unwrap_or_else(|_| Identity::generate());
+            key.write(path).map(|()| key.public())
+        };
+        let (key, spare) = (key_at(&home.identity_path())?, key_at(&out.join(SPARE_FILE))?);
+        files::write_toml(&home.network_path(), &network)?;
+        let operator = self.folder.home().identity()?;
+        let editor = Member::editor(key, name.to_owned(), stories, &operator);
+        let members = vec![Member::spare_of(&editor, spare, &operator), editor];
+        self.order(|view| Ok((Change::enrol(members.clone()), check_people(&view.roster, &[name])?))).await?;
+        unfinished.finish()
+    }
+
+    /// Replaces the stories that an editor may read. Her spare keeps the earlier ones too, so that it can hand them over.
+    ///
+    /// A spare that is named itself gets these besides its own.
+    pub async fn set_stories(&self, who: &str, stories: Option<Vec<String>>) -> anyhow::Result<()> {
+        check_stories(&stories)?;
+        let operator = self.folder.home().identity()?;
+        self.order(|view| {
+            let mut changed = Vec::new();
+            for member in find(&view.roster, who)? {
+                changed.extend(spares_of(&view.roster, &member.key).map(|spare| widened(spare, stories.as_deref())));
+                match member.role {
+                    Role::Editor { .. } => {
+                        changed.push(Member::editor(member.key, member.name, stories.clone(), &operator))
+                    }
+                    Role::Spare { .. } => changed.push(widened(&member, stories.as_deref())),
+                    _ => {}
+                }
+            }
+            ensure!(!changed.is_empty(), BadInput(format!("{who:?} is not an editor")));
+            Ok((Change::enrol(changed), ()))
+        })
+        .await
+    }
+
+    /// Makes a key an editor's spare, in the place of any that she has. Returns it.
+    pub async fn sign_spare(&self, who: &str, key: PublicKey) -> anyhow::Result<Member> {
+        let is_sound = key.point().is_some_and(|point| !point.is_weak());
+        ensure!(is_sound, BadInput(format!("{key} is no key; `alibi desk spare` prints the command to run")));
+        let operator = self.folder.home().identity()?;
+        self.order(|view| {
+            let mut editors = find(&view.roster, who)?;
+            editors.retain(|member| matches!(member.role, Role::Editor { .. }));
+            let [editor] = &editors[..] else {
+                return Err(
+                    BadInput(format!("{who:?} is not one editor; give her key, from `alibi admin members`")).into()
+                );
+            };
+            let earlier = Vec::from_iter(spares_of(&view.roster, &editor.key));
+            if let Some(&same) = earlier.iter().find(|it| it.key == key) {
+                return Ok((Change::default(), same.clone()));
+            }
+            ensure!(view.roster.get(&key).is_none(), BadInput(format!("{key} is already somebody else's key")));
+            let spare = Member::spare_of(editor, key, &operator);
+            let removed = earlier.iter().map(|it| it.key).collect();
+            Ok((Change { enrolled: vec![spare.clone()], removed }, spare))
+        })
+        .await
+    }
+
+    /// Signs the keys of the editors whom a release up to 0.6.0 enrolled, and returns those editors.
+    pub async fn sign_editors(&self) -> anyhow::Result<Vec<Member>> {
+        let operator = self.folder.home().identity()?;
+        let signed = |member: &Member| match &member.role {
+            Role::Editor { stories, .. } if member.is_unsigned_editor() => {
+                Some(Member::editor(member.key, member.name.clone(), stories.clone(), &operator))
+            }
+            _ => None,
+        };
+        self.order(|view| {
+            let editors = Vec::from_iter(view.roster.members().filter_map(signed));
+            Ok((Change::enrol(editors.clone()), editors))
+        })
+        .await
+    }
+}

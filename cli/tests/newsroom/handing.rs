@@ -1,0 +1,153 @@
+//! An item outlives the machine of the editor who fetched it.
+
+use std::fs;
+
+use alibi_base::Home;
+use serde_json::Value;
+
+use crate::{Newsroom, STORY, files_under, ids};
+
+impl Newsroom {
+    /// Posts an item, and has edna fetch it.
+    fn fetched_item(&self, message: &str) -> String {
+        fs::write(self.path("photo"), message.repeat(20_000)).unwrap();
+        let item = self.seal(&format!("--message {message} photo"));
+        self.tend_outbox();
+        assert!(self.fetch_all("edna").contains(&item));
+        item
+    }
+
+    /// Tends the outbox, and returns why each fetched item stays.
+    fn keeping(&self) -> Vec<String> {
+        let told = self.succeed("outbox --home ana");
+        let kept = told["kept"].as_array().unwrap();
+        assert_eq!(
+            (self.path("ana/outbox").read_dir().unwrap().count(), &told["items"][0]),
+            (kept.len(), &Value::Null)
+        );
+        kept.iter().map(|it| it["state"]["keeping"].as_str().unwrap().to_owned()).collect()
+    }
+
+    fn lose_laptop(&self) {
+        ["edna", "edna-items"].iter().for_each(|folder| fs::remove_dir_all(self.path(folder)).unwrap());
+        self.run("admin revoke edna").ok();
+    }
+
+    fn parcels(&self, item: &str) -> usize {
+        let is_parcel = |path: &&std::path::PathBuf| path.to_string_lossy().contains(&format!("file-item-{item}"));
+        files_under(&self.path("site/a/files")).iter().filter(is_parcel).count()
+    }
+
+    #[track_caller]
+    fn has_whole(&self, editor: &str, item: &str) {
+        let folder = format!("{editor}-items/{item}");
+        self.run(&format!(
+            "verify {folder}/certificate.json --network {editor}/network.toml --file {folder}/files/photo"
+        ))
+        .ok();
+    }
+
+    fn notes_one_key(&self) -> bool {
+        self.run_until("status", |ran| ran.code == Some(0)).out.contains("only one key opens the items of \"harbour\"")
+    }
+}
+
+#[test]
+fn while_one_key_opens_an_item_its_sender_keeps_it_and_hands_it_to_the_next_editor_without_sending_it_again() {
+    let room = Newsroom::start();
+    let item = room.fetched_item("crane");
+    assert_eq!(room.keeping(), ["one_key"]);
+    assert!(room.run("outbox --home ana --list").ok().contains("alibi desk spare") && room.notes_one_key());
+    assert!(room.fetch("edna")["lone_key"].to_string().contains("alibi desk spare"));
+
+    room.lose_laptop();
+    assert_eq!(room.keeping(), ["one_key"]);
+    room.add_editor("edna", STORY);
+    assert_eq!(room.keeping(), ["one_key"]);
+    assert_eq!((room.fetch_all("edna"), room.parcels(&item)), (vec![item.clone()], 1));
+    room.has_whole("edna", &item);
+
+    room.add_editor("fay", STORY);
+    assert_eq!(room.keeping(), [""; 0]);
+    assert_eq!((room.fetch_all("fay"), room.parcels(&item), room.notes_one_key()), (vec![item], 1, false));
+}
+
+#[test]
+fn a_spare_counts_once_it_has_left_her_home_and_hands_over_only_what_came_before_she_was_revoked() {
+    let room = Newsroom::start();
+    let item = room.fetched_item("crane");
+    room.run("desk spare --home edna --out edna/stick").fails(2, "in your own folder");
+    room.run("desk spare --home edna --out ana").fails(2, "not your spare");
+    assert_eq!(room.keeping(), ["one_key"]);
+    (0..2).for_each(|_| drop(room.run_until("desk spare --home edna --out stick", |ran| ran.code == Some(0))));
+    let spare = Home::new(room.path("stick")).identity().unwrap().key_file();
+    assert!(["edna", "alibi-network"].iter().all(|folder| !room.shows(folder, spare.trim().as_bytes())));
+    assert_eq!((room.keeping(), room.notes_one_key()), (vec![], false));
+    assert_eq!(room.fetch("edna")["lone_key"], Value::Null);
+
+    room.lose_laptop();
+    room.run("desk hand-over --home stick --story harbour").fails(1, "no other editor");
+    room.add_editor("fay", STORY);
+    let later = room.seal("--message later");
+    room.tend_outbox();
+    let told = room.fetch("fay");
+    assert_eq!((&told["ok"], ids(&told["unfetched"])), (&false.into(), vec![item.clone()]));
+    room.run("desk fetch --home stick --out stick-items").fails(1, "reads no item");
+    room.run("desk hand-over --home stick --story sport").fails(1, "does not have the story");
+    let handed = room.run_until("desk hand-over --home stick --story harbour", |ran| ran.code == Some(0)).out;
+    assert!(
+        handed.contains("to fay: 1\n") && handed.contains(&format!("{later}  This key cannot open it")),
+        "{handed}"
+    );
+    assert_eq!(room.fetch_all("fay"), [&*item, &later]);
+    room.has_whole("fay", &item);
+    room.run_until(&format!("desk reply --home fay {item} thanks"), |ran| ran.code == Some(0));
+    assert_eq!(room.replies(), ["thanks"]);
+
+    room.network.run(&["admin", "revoke", "edna's spare"]).ok();
+    room.run("desk hand-over --home stick --story harbour").fails(1, "");
+}
+
+#[test]
+fn a_new_spare_counts_once_it_is_signed_and_opens_the_items_from_before() {
+    let room = Newsroom::start();
+    let item = room.fetched_item("crane");
+    room.run_until("desk spare --home edna --out lost", |ran| ran.code == Some(0));
+    assert_eq!(room.keeping(), [""; 0]);
+    let told = room.run_until("desk spare --home edna --out stick", |ran| ran.code == Some(0)).out;
+    room.run(told.lines().find_map(|line| line.strip_prefix("  alibi ")).unwrap()).ok();
+    assert!(room.notes_one_key());
+    assert_eq!((&room.fetch("edna")["lone_key"], room.notes_one_key()), (&Value::Null, false));
+
+    // The spare keeps a story that she loses.
+    room.run("admin stories edna --story sport").ok();
+    room.add_editor("fay", STORY);
+    room.run("desk fetch --home fay --out fay-items").fails(1, "");
+    assert!(room.run("desk dismiss --home fay --all").ok().contains(&item));
+    assert_eq!(room.fetch_all("fay"), [""; 0]);
+    ["edna", "lost"]
+        .iter()
+        .for_each(|home| room.run(&format!("desk hand-over --home {home} --story harbour")).fails(1, ""));
+    room.run_until("desk hand-over --home stick --story harbour", |ran| ran.code == Some(0));
+    assert_eq!(room.fetch_all("fay"), [item]);
+}
+
+#[test]
+fn a_kept_item_goes_again_if_its_bureau_loses_it_but_not_if_that_removes_it() {
+    let room = Newsroom::start();
+    let item = room.fetched_item("crane");
+    assert_eq!(room.keeping(), ["one_key"]);
+    room.copies(&format!("item-{item}")).iter().for_each(|copy| fs::remove_dir_all(copy.parent().unwrap()).unwrap());
+    crate::eventually("it is back", || {
+        room.tend_outbox();
+        (room.parcels(&item) == 1).then_some(()).ok_or(())
+    });
+    assert_eq!(room.keeping(), ["one_key"]);
+
+    let [copy, ..] = room.copies(&format!("item-{item}"));
+    room.run(&format!("inbox remove --folder site/a --stores stores.toml {}", copy.display())).ok();
+    room.add_editor("fay", STORY);
+    assert_eq!((room.keeping(), room.parcels(&item)), (vec!["removed".into()], 0));
+    room.run(&format!("outbox --home ana --remove {item}")).ok();
+    assert_eq!(room.keeping(), [""; 0]);
+}
