@@ -70,14 +70,15 @@ impl Desk {
         }
 
         let (desk, story, recipients) = (self.clone(), item.story.clone(), vec![item.sender_key]);
-        let address = (id, bureau.unwrap_or(&item.bureau).to_owned());
+        let (address, successions) = ((id, bureau.unwrap_or(&item.bureau).to_owned()), newsroom.successions);
         let seal = move || {
             let draft = Draft::begin_in(&desk.data.join(REPLIES)).with_context(|| desk.data.display().to_string())?;
             let mut parcel = File::create_new(draft.path().join(PARCEL))?;
             let contents = pack(sources, &story, &desk.identity, &parcel)?;
             let words = Hash::of("alibi reply's words 1", &(desk.identity.seed(), id, &contents.listed));
             let label = Label { kind: Kind::Reply, id: contents.id(), shelf: mailbox };
-            let cover = Cover { contents, recipients, heading: Heading::Reply(ReplyHeading { item: id, editor }) };
+            let heading = Heading::Reply(ReplyHeading { item: id, editor });
+            let cover = Cover { contents, recipients, heading, successions };
             parcel.write_all(&cover.seal(&desk.identity)?)?;
             let kept = Kept::keep(&desk, draft, label, address, words)?;
             kept.parcel().map(|parcel| (kept, parcel))

@@ -105,19 +105,18 @@ impl Session {
         .await
     }
 
-    /// Signs the keys of the editors whom a release up to 0.6.0 enrolled, and returns those editors.
+    /// Signs the editors and spares whom the operator's present key has not, and returns them.
     pub async fn sign_editors(&self) -> anyhow::Result<Vec<Member>> {
         let operator = self.folder.home().identity()?;
-        let signed = |member: &Member| match &member.role {
-            Role::Editor { stories, .. } if member.is_unsigned_editor() => {
-                Some(Member::editor(member.key, member.name.clone(), stories.clone(), &operator))
-            }
-            _ => None,
-        };
         self.order(|view| {
-            let editors = Vec::from_iter(view.roster.members().filter_map(signed));
+            let editors = Vec::from_iter(newly_signed(&view.roster, &operator));
             Ok((Change::enrol(editors.clone()), editors))
         })
         .await
     }
+}
+
+/// Those whom a release up to 0.6.0 enrolled, or a key that was lost.
+pub(crate) fn newly_signed(roster: &Roster, operator: &Identity) -> impl Iterator<Item = Member> {
+    roster.members().filter_map(move |member| member.signed_by(operator).filter(|signed| signed != member))
 }

@@ -30,7 +30,26 @@ impl Folder {
         if !network.operator_keys.contains(&home.identity()?.public()) {
             return Err(files::blame(path, "is not the operator's folder"));
         }
-        Ok(Self { home, network })
+        let folder = Self { home, network };
+        folder.take_up_key().map_err(|why| files::blame(path, format!("{why:#}")))?;
+        Ok(folder)
+    }
+
+    /// Makes `identity.key` the last of `operator_keys`, if `keys` has that. The one before stays, to open older backups.
+    pub(crate) fn take_up_key(&self) -> anyhow::Result<()> {
+        let own = self.home.identity()?;
+        let last = self.network.operator_keys.last().filter(|last| **last != own.public());
+        if let Some(new) =
+            last.and_then(|last| Identity::read(&self.key_path(last)).ok().filter(|it| it.public() == *last))
+        {
+            own.write(&self.key_path(&own.public()))?;
+            new.write(&self.home.identity_path())?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn is_retired(&self) -> Result<bool, BadInput> {
+        Ok(self.network.operator_keys.last() != Some(&self.home.identity()?.public()))
     }
 
     /// Fills an unfinished folder with new keys. `network` gets them, and a spare of each signing key.

@@ -1,4 +1,4 @@
-//! Changing the keys that sign snapshots and checkpoints.
+//! Changing the operator's key, and those that sign snapshots and checkpoints.
 //!
 //! Each change leaves an empty order in the directory, whose id shows any copy of the folder whether it has those keys.
 //!
@@ -15,11 +15,11 @@ use alibi_base::{BadInput, Identity, Peer, PublicKey, files};
 use alibi_directory::{Legacy, ListedKeys, Order, View, key_changes};
 use alibi_records::Network;
 use alibi_records::witness::GroupName;
-use anyhow::Context;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
-use crate::session::UNREAD;
+use crate::lock::Locked;
+use crate::session::Denied;
 use crate::{Folder, Session};
 
 /// Is there from the start of a change until its command ends.
@@ -36,6 +36,8 @@ const ASK_TIME: Duration = Duration::from_secs(3);
 struct Changing {
     /// How many pairs of keys `network.toml` listed before.
     from: usize,
+    /// The operator's new key. A release before 0.9 made none.
+    operator: Option<PublicKey>,
     /// The boot in which she was told of it. Only a power cut leaves such a mark of a command that has ended.
     told_in: Option<String>,
 }
@@ -59,7 +61,7 @@ impl Session {
 
     /// The check alone. It needs no more of the directory than a change of its members does.
     pub(crate) async fn check_keys(&self) -> anyhow::Result<()> {
-        let (ledger, _) = self.directory.ledger().await.context(UNREAD)?;
+        let (ledger, _) = self.directory.ledger().await.map_err(|why| self.refusal(why))?;
         Ok(self.folder.keys_unless_outdated(&ledger.done).map(drop)?)
     }
 
@@ -80,40 +82,77 @@ impl Session {
         Ok(lists.iter().flatten().all(|listed| own.starts_with(listed)).then_some(()).ok_or_else(outdated)?)
     }
 
-    /// Puts the spare signing keys to use, and lists new spares. `tell` hears whether that finished an earlier change.
-    ///
-    /// A key is listed one change before it signs, so that everyone's `network.toml` has it by then. So a change that
-    /// was cut short must not be followed by a second. With `only_spares`, the keys in use stay so, and are listed again
-    /// before the new spares.
-    pub async fn change_signing_keys(&self, only_spares: bool, tell: impl FnOnce(bool)) -> anyhow::Result<()> {
-        let mut folder = self.folder.lock()?;
-        self.present_keys().await?;
-        let (mark, pairs) = (folder.home().path().join(CHANGING), folder.network.snapshot_keys.len());
-        let boot = alibi_net::clock::boot_id()?;
-        let earlier = mark.exists().then(|| files::read_toml::<Changing>(&mark)).transpose()?;
-        let earlier = earlier.filter(|it| it.told_in.as_ref().is_none_or(|told_in| *told_in == boot));
-        let from = earlier.as_ref().map_or(pairs, |it| it.from);
-        if from == pairs {
-            let to_use = folder.keys_to_use(only_spares)?;
-            files::write_toml(&mark, &Changing { from, told_in: None })?;
-            let spares = folder.new_signing_keys()?;
-            folder.publish(|network| {
-                let lists = [&mut network.snapshot_keys, &mut network.log_keys];
-                for ((list, to_use), spare) in lists.into_iter().zip(to_use).zip(spares) {
-                    list.extend(only_spares.then_some(to_use).into_iter().chain([spare]));
-                }
-            })?;
-        }
-        let _ = fs::remove_file(folder.home().path().join(PUT_BACK));
-        self.present_keys().await?;
-        tell(earlier.is_some());
-        files::write_toml(&mark, &Changing { from, told_in: Some(boot) })?;
-        // From here on the same command is a new order, so nothing may follow, not even a sync.
-        Ok(fs::remove_file(mark)?)
+    /// Whether the directory obeys a key that some other copy has named, although its hosts have no later file than this one.
+    async fn is_ousted(&self) -> bool {
+        let ask = async |replica: Peer| self.node.call(replica, &ListedKeys, ASK_TIME).await.ok();
+        let lists = join_all(self.folder.network.directory_peers().into_iter().map(ask)).await;
+        lists.iter().flatten().all(|listed| self.folder.network.log_keys.starts_with(listed))
+            && self.check_keys().await.is_err_and(|why| why.is::<Denied>())
     }
 }
 
+/// What a change of keys came to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Changed {
+    Anew,
+    /// It finished one that was cut short, and made no second.
+    Resumed,
+    /// This folder's key was retired. So no node obeys its new one before that has the new `network.toml`.
+    TakenOver,
+}
+
 impl Folder {
+    /// Replaces the operator's key, puts the spare signing keys to use, and lists new spares.
+    ///
+    /// A signing key is listed one change before it signs, so that everyone's `network.toml` has it by then. So a change
+    /// that was cut short must not be followed by a second. With `only_spares`, the keys in use stay so, and are listed
+    /// again before the new spares.
+    pub async fn change_keys(&self, only_spares: bool, tell: impl FnOnce(Changed)) -> anyhow::Result<()> {
+        let mut folder = self.lock()?;
+        let (mark, pairs) = (folder.home().path().join(CHANGING), folder.network.snapshot_keys.len());
+        let (boot, session) = (alibi_net::clock::boot_id()?, || Session::open(Self::open(self.home().path())?));
+        if only_spares && (folder.is_retired()? || !mark.exists() && session()?.is_ousted().await) {
+            return folder.take_over().map(|()| tell(Changed::TakenOver));
+        }
+        let earlier = mark.exists().then(|| files::read_toml::<Changing>(&mark)).transpose()?;
+        let earlier = earlier.filter(|it| it.told_in.as_ref().is_none_or(|told_in| *told_in == boot));
+        let (from, mut operator) = earlier.as_ref().map_or((pairs, None), |it| (it.from, it.operator));
+        if from == pairs {
+            let (session, to_use) = (session()?, folder.keys_to_use(only_spares));
+            let successor = match operator {
+                Some(key) => Identity::read(&folder.key_path(&key))?,
+                None => {
+                    session.present_keys().await?;
+                    session.check_witnesses_are_settled().await?;
+                    to_use.as_ref().map_err(BadInput::new)?;
+                    folder.new_key()?
+                }
+            };
+            let to_use = to_use?;
+            operator = Some(successor.public());
+            files::write_toml(&mark, &Changing { from, operator, told_in: None })?;
+            session
+                .name_successor(&successor)
+                .await
+                .map_err(|why| if why.is::<Denied>() { outdated().into() } else { why })?;
+            folder.list_keys(&successor, only_spares.then_some(to_use))?;
+        }
+        let _ = fs::remove_file(folder.home().path().join(PUT_BACK));
+        session()?.present_keys().await?;
+        tell(if earlier.is_some() { Changed::Resumed } else { Changed::Anew });
+        files::write_toml(&mark, &Changing { from, operator, told_in: Some(boot) })?;
+        // From here on the same command is a new order, so nothing may follow, not even a sync.
+        Ok(fs::remove_file(mark)?)
+    }
+
+    /// What to do about a directory that obeys another key.
+    pub(crate) fn why_denied(&self) -> BadInput {
+        match self.home().path().join(CHANGING).exists() {
+            true => BadInput::new("a change of keys was cut short: run `alibi admin change-keys` again"),
+            false => outdated(),
+        }
+    }
+
     /// Its `network.toml`, and the id of the change that made those keys.
     pub(crate) fn keys_unless_outdated(&self, orders: &BTreeSet<u64>) -> Result<(Network, u64), BadInput> {
         // It is read after the orders, since a change writes the file before it gives its order.
@@ -154,9 +193,33 @@ impl Folder {
 
     /// One for snapshots and one for checkpoints.
     pub(crate) fn new_signing_keys(&self) -> anyhow::Result<[PublicKey; 2]> {
+        Ok([self.new_key()?.public(), self.new_key()?.public()])
+    }
+
+    fn new_key(&self) -> std::io::Result<Identity> {
         fs::create_dir_all(self.home().path().join("keys"))?;
-        let pair = [Identity::generate(), Identity::generate()];
-        pair.iter().try_for_each(|key| key.write(&self.key_path(&key.public())))?;
-        Ok(pair.map(|key| key.public()))
+        let key = Identity::generate();
+        key.write(&self.key_path(&key.public())).map(|()| key)
+    }
+}
+
+impl Locked {
+    /// Lists the operator's new key, and new spares. Signing keys that are `in_use` come before those.
+    fn list_keys(&mut self, operator: &Identity, in_use: Option<Vec<PublicKey>>) -> anyhow::Result<()> {
+        let spares = self.new_signing_keys()?;
+        self.publish(|network| {
+            network.operator_keys.push(operator.public());
+            network.witnesses = network.witnesses.take().map(|set| set.signed_by(operator));
+            for (place, list) in [&mut network.snapshot_keys, &mut network.log_keys].into_iter().enumerate() {
+                list.extend(in_use.iter().map(|keys| keys[place]).chain([spares[place]]));
+            }
+        })?;
+        self.take_up_key()
+    }
+
+    /// It asks nobody. Only whoever can put a `network.toml` on the hosts gains anything by it.
+    fn take_over(&mut self) -> anyhow::Result<()> {
+        let in_use = self.keys_to_use(true).or_else(|_| self.new_signing_keys().map(Vec::from))?;
+        self.list_keys(&self.new_key()?, Some(in_use))
     }
 }

@@ -26,11 +26,13 @@ mod session;
 mod siting;
 mod status;
 mod strays;
+mod succession;
 mod surveys;
 mod unfinished;
 mod witnesses;
 
 pub use folder::Folder;
+pub use keys::Changed;
 pub use layout::{Layout, resolve};
 pub use names::names_in;
 pub use nodes::init;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::{BadInput, PublicKey};
+use alibi_base::{BadInput, Identity, PublicKey};
 use alibi_directory::calls::Extract;
 use alibi_directory::surveys::Boot;
 use alibi_directory::{Admin, Ledger, Order, View};
@@ -15,6 +15,8 @@ use crate::Folder;
 use crate::orders::Orders;
 
 pub(crate) const UNREAD: &str = "cannot read the directory; `alibi status` says why";
+const RETIRED: &str = "another copy of this folder has changed the keys, and retired this one's: copy its `keys` here. If \
+                       that copy is lost, run `alibi admin change-keys --only-spares`";
 const READ_TIME: Duration = Duration::from_secs(10);
 /// Each order that another has overtaken lengthens the next pause by up to this much.
 const BACK_OFF: Duration = Duration::from_millis(20);
@@ -25,6 +27,11 @@ const BACK_OFF: Duration = Duration::from_millis(20);
      stop its replicas, and run `alibi admin restore` on the folder of one"
 )]
 pub(crate) struct GoneBack;
+
+/// The directory obeys another key. Such an error is bad input too.
+#[derive(Debug, thiserror::Error)]
+#[error("the directory refuses this folder's key")]
+pub(crate) struct Denied;
 
 /// What an order does to the roster.
 #[derive(Default)]
@@ -52,8 +59,14 @@ pub struct Session {
 impl Session {
     /// Needs a tokio runtime. No call is made yet.
     pub fn open(folder: Folder) -> anyhow::Result<Self> {
+        ensure!(!folder.is_retired()?, BadInput::new(RETIRED));
+        let operator = folder.home().identity()?;
+        Self::with_key(folder, &operator)
+    }
+
+    pub(crate) fn with_key(folder: Folder, operator: &Identity) -> anyhow::Result<Self> {
         let toward = folder.network.directory.first().ok_or(BadInput::new("network.toml lists no directory"))?;
-        let node = Node::caller(&folder.home().identity()?, toward.address)?;
+        let node = Node::caller(operator, toward.address)?;
         let directory = Admin::new(&node, &folder.network);
         Ok(Self { folder, node, directory })
     }
@@ -85,7 +98,7 @@ impl Session {
     /// A directory that lacks anything of what was last seen is refused.
     pub(crate) async fn read(&self, Orders { directory: last, book, .. }: Orders) -> anyhow::Result<Extract> {
         let extract = tokio::time::timeout(READ_TIME, self.directory.extract(book.open.joinings)).await;
-        let extract = extract.context(UNREAD)?.context(UNREAD)?;
+        let extract = extract.context(UNREAD)?.map_err(|why| self.refusal(why))?;
         let Extract { view, ledger, restored_at, has_joinings, .. } = &extract;
         let mut gone_back = view.position < last.position || !last.orders.is_subset(&ledger.done) || !has_joinings;
         // A restore keeps the snapshots and pages of its copy, whichever those were.
@@ -98,6 +111,16 @@ impl Session {
         }
         ensure!(!gone_back, GoneBack);
         Ok(extract)
+    }
+
+    /// What to tell the operator of a call to the directory that has failed.
+    pub(crate) fn refusal(&self, why: alibi_directory::Error) -> anyhow::Error {
+        match why {
+            alibi_directory::Error::Rpc(alibi_rpc::Error::Denied) => {
+                anyhow::Error::new(Denied).context(self.folder.why_denied())
+            }
+            other => anyhow::Error::new(other).context(UNREAD),
+        }
     }
 
     /// Makes the change that `plan` works out from the directory. If another order, or a reporter's joining, has come
@@ -154,8 +177,9 @@ impl Session {
 pub(crate) fn find(roster: &Roster, who: &str) -> Result<Vec<Member>, BadInput> {
     let is_called = is_called(who);
     let named = |member: &&Member| is_called(&member.key, &member.name);
-    // No other command may undo a disowning.
-    let present = roster.members().filter(|member| !matches!(member.role, Role::Disowned { .. }));
+    // No other command may undo a disowning, or a change of keys.
+    let present =
+        roster.members().filter(|member| !matches!(member.role, Role::Disowned { .. } | Role::Operator { .. }));
     let found: Vec<Member> = present.filter(named).cloned().collect();
     if found.is_empty() {
         return Err(BadInput(format!("nobody is called {who:?}; `alibi admin members` lists them")));

@@ -8,12 +8,13 @@ use alibi_records::Network;
 use alibi_records::item::{Listed, Statement};
 use alibi_records::masthead::{Card, Masthead, SignedMasthead};
 use alibi_records::receipts::check_story;
+use alibi_records::succession::Succession;
 use serde::{Deserialize, Serialize};
 
 use crate::{MAX_FILES_BYTES, MAX_MESSAGE_BYTES, MESSAGE, Unopened, keys, names};
 
 pub(crate) const PURPOSE: &str = "alibi parcel 2";
-/// That of releases up to 0.8.0. Their covers lack the first byte, which says that the statement has no origin.
+/// That of releases up to 0.8.0. Their covers lack the first byte and the last, which say that there is no origin and no succession.
 const RELEASED_PURPOSE: &str = "alibi parcel 1";
 /// Ends every parcel. The last byte is the format's version.
 pub(crate) const MARK: &[u8; 12] = b"alibiparcel\x01";
@@ -36,6 +37,8 @@ pub struct Cover {
     /// They are signed, so none of them can pass the parcel off as written to somebody else.
     pub recipients: Vec<PublicKey>,
     pub heading: Heading,
+    /// They lead to the key that signed the heading's cards, for a reader whose `network.toml` is older.
+    pub successions: Vec<Succession>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,7 +111,7 @@ impl Cover {
     /// Takes what was inside the seal.
     pub(crate) fn check(opened: &[u8]) -> Result<Self, Unopened> {
         let (signature, text) = opened.split_first_chunk().ok_or(Unopened::Malformed)?;
-        let forms = [(PURPOSE, codec::decode(text)), (RELEASED_PURPOSE, codec::decode(&[&[0], text].concat()))];
+        let forms = [(PURPOSE, codec::decode(text)), (RELEASED_PURPOSE, codec::decode(&[&[0], text, &[0]].concat()))];
         let mut readings = forms.into_iter().filter_map(|(purpose, cover)| Some((purpose, cover.ok()?))).peekable();
         readings.peek().ok_or(Unopened::Malformed)?;
         let is_signed = |(purpose, Self { contents: Contents { statement, .. }, .. }): &(&str, Self)| {
@@ -123,7 +126,7 @@ impl Cover {
         let Statement { sender, story, .. } = &self.contents.statement;
         let Heading::Item(heading) = &self.heading else { return Err(Unopened::Forged) };
         let own_label = Label { kind: Kind::Item, id: self.contents.id(), shelf: Shelf::of_story(story) };
-        let masthead = heading.masthead.verify(network, sender, story);
+        let masthead = heading.masthead.verify(&network.following(&self.successions), sender, story);
         let masthead = masthead.filter(|it| it.keys() == self.recipients && own_label == *label);
         Ok((heading, masthead.ok_or(Unopened::Forged)?))
     }
@@ -132,7 +135,9 @@ impl Cover {
     pub fn as_reply(&self, id: ItemId, network: &Network) -> Result<&ReplyHeading, Unopened> {
         let Statement { sender, story, .. } = &self.contents.statement;
         let Heading::Reply(heading) = &self.heading else { return Err(Unopened::Forged) };
-        let holds = heading.editor.key == *sender && heading.editor.is_for(story, network) && self.contents.id() == id;
+        let holds = heading.editor.key == *sender
+            && heading.editor.is_for(story, &network.following(&self.successions))
+            && self.contents.id() == id;
         holds.then_some(heading).ok_or(Unopened::Forged)
     }
 }

@@ -31,7 +31,12 @@ pub fn parcel_of(files: &Files) -> Vec<u8> {
     }
     let statement = Statement::new(&person(1), "story".into(), ItemTag([0; 16]), &listed);
     let contents = Contents { statement, listed, message: String::new(), written_ms: 0, body_key: person(3).seed() };
-    let cover = Cover { contents, recipients: vec![person(2).public()], heading: Heading::Unaddressed };
+    let cover = Cover {
+        contents,
+        recipients: vec![person(2).public()],
+        heading: Heading::Unaddressed,
+        successions: Vec::new(),
+    };
     [body.finish().unwrap(), cover.seal(&person(1)).unwrap()].concat()
 }
 
@@ -44,7 +49,12 @@ pub fn dropped(files: &Files) -> anyhow::Result<Vec<u8>> {
     let home = Home::new(folder.path());
     fs::write(home.identity_path(), person(1).key_file()).unwrap();
     let contents = pack(Dropped::new(String::new(), &[listed], &bytes[..], &home)?, "story", &person(1), &mut parcel)?;
-    let cover = Cover { contents, recipients: vec![person(2).public()], heading: Heading::Unaddressed };
+    let cover = Cover {
+        contents,
+        recipients: vec![person(2).public()],
+        heading: Heading::Unaddressed,
+        successions: Vec::new(),
+    };
     parcel.extend(cover.seal(&person(1)).unwrap());
     open(&parcel).unwrap();
     Ok(parcel)

@@ -57,7 +57,11 @@ fn files_as_people_name_them_come_out_whole_for_each_recipient_and_for_nobody_el
     let (sources, mut parcel) = (gather(folder, &["a.txt", "other/a.txt", "photos/deep/.."]).unwrap(), Vec::new());
     let contents = pack(sources, "harbour", &person(1), &mut parcel).unwrap();
     let recipients = vec![person(2).public(), person(3).public()];
-    parcel.extend(Cover { contents, recipients, heading: Heading::Unaddressed }.seal(&person(1)).unwrap());
+    parcel.extend(
+        Cover { contents, recipients, heading: Heading::Unaddressed, successions: Vec::new() }
+            .seal(&person(1))
+            .unwrap(),
+    );
     for secret in [&b"crane"[..], b"photos", b"harbour", &person(1).public().0, &person(2).public().0] {
         assert!(!parcel.windows(secret.len()).any(|window| window == secret));
     }
@@ -152,7 +156,12 @@ fn a_header_that_never_ends_is_refused() {
 
 #[test]
 fn a_recipient_cannot_pass_a_parcel_off_as_written_to_another() {
-    let cover = Cover { contents: contents(), recipients: vec![person(2).public()], heading: Heading::Unaddressed };
+    let cover = Cover {
+        contents: contents(),
+        recipients: vec![person(2).public()],
+        heading: Heading::Unaddressed,
+        successions: Vec::new(),
+    };
     let (text, third) = (codec::encode(&cover), vec![person(3).public()]);
     let forwarded = cover::seal_text(&text, person(1).sign(cover::PURPOSE, &text), &third).unwrap();
     let readdressed = Cover { recipients: third, ..cover }.seal(&person(2)).unwrap();
@@ -169,8 +178,10 @@ fn whoever_can_open_an_items_lock_can_hand_it_over_and_the_lock_shows_no_content
         Masthead { story, nonce: [0; 16], reporter: sender.public(), name, editors: Vec::new(), unsigned: 0 };
     let (masthead, shelf) = (masthead.sign(&person(9)), Shelf([1; 16]));
     let heading = Heading::Item(ItemHeading { masthead, mailbox: shelf, fetched: shelf });
-    let (senders_key, cover) =
-        (contents.senders_key(), Cover { contents, recipients: vec![person(2).public()], heading });
+    let (senders_key, cover) = (
+        contents.senders_key(),
+        Cover { contents, recipients: vec![person(2).public()], heading, successions: Vec::new() },
+    );
     let [parcel, another] =
         [(); 2].map(|()| cover.seal_also_to(&[spare.public(), senders_key.public()], &sender).unwrap());
     let lock = lock_in(Cursor::new(&parcel)).unwrap();
@@ -201,7 +212,12 @@ fn an_item_is_bound_to_its_label_and_its_senders_name_and_a_reply_to_an_editor_o
             .unwrap()
     };
     let (contents, recipients) = (contents(), vec![person(2).public()]);
-    let cover = |heading| Cover { contents: contents.clone(), recipients: recipients.clone(), heading };
+    let cover = |heading| Cover {
+        contents: contents.clone(),
+        recipients: recipients.clone(),
+        heading,
+        successions: Vec::new(),
+    };
     let item = |reporter, signer| {
         let (story, name, editors) = ("harbour".into(), "ana".into(), vec![card(2, "harbour", 8)]);
         let masthead =

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use alibi_base::{Home, files};
-use alibi_operator::{Folder, Layout, Restore, Session};
+use alibi_operator::{Changed, Folder, Layout, Restore, Session};
 use alibi_records::roster::Role;
 
 use super::{advise, anchors};
@@ -73,7 +73,7 @@ pub enum Action {
         #[command(flatten)]
         stories: Stories,
     },
-    /// Sign the keys of editors who were enrolled before release 0.7.0, so that reporters can seal items to them
+    /// Sign the editors whom your present key has not, such as those from before release 0.7.0, so that reporters can seal items to them
     SignEditors,
     /// Make a new key an editor's spare, in the place of any that she has
     SignSpare {
@@ -202,9 +202,9 @@ pub enum Action {
         /// A folder that `backup` wrote, or that of a stopped log replica
         source: PathBuf,
     },
-    /// Put new keys in use for signing snapshots and checkpoints
+    /// Replace your own key, and put new keys in use for signing snapshots and checkpoints
     ChangeKeys {
-        /// The spare keys' secrets are lost: list new spares for the next change, and put no new key in use
+        /// The folder that last changed the keys is lost: list a new key of your own, and new spares for the next change
         #[arg(long)]
         only_spares: bool,
     },
@@ -401,21 +401,25 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
         Action::Salvage { source } => {
             session(folder)?.retention().await?.salvage(&source, |note| println!("{note}")).await?
         }
-        Action::ChangeKeys { only_spares } => {
-            session(folder)?
-                .change_signing_keys(only_spares, |resumed| {
-                    if resumed {
-                        println!("This finished a change of keys that was cut short, and made no second one.");
-                    }
-                    println!(
-                        "Copy network.toml and signing.key from each node's home to its host, and restart them in turn."
-                    );
-                    println!("Reporters and editors need the new network.toml before the next change of keys.");
-                })
-                .await?
-        }
+        Action::ChangeKeys { only_spares } => folder.change_keys(only_spares, tell_of_keys).await?,
     }
     Ok(())
+}
+
+fn tell_of_keys(changed: Changed) {
+    if changed == Changed::Resumed {
+        println!("This finished a change of keys that was cut short, and made no second one.");
+    }
+    println!("Copy this folder somewhere safe now: older copies of it can no longer give orders.");
+    println!("Copy network.toml and signing.key from each node's home to its host, and restart them in turn.");
+    if changed == Changed::TakenOver {
+        println!(
+            "The nodes obey this folder only from then on. Then check `alibi admin members`, and run `alibi admin sign-editors`."
+        );
+        println!("Reporters and editors need the new network.toml now.");
+    } else {
+        println!("Reporters and editors need the new network.toml before the next change of keys.");
+    }
 }
 
 async fn add_replica(session: Session, beside: SocketAddr, new: NewReplica) -> anyhow::Result<()> {
@@ -483,6 +487,7 @@ fn describe(role: &Role) -> String {
         Role::Log { shard, full, .. } => {
             format!("replica of log-{shard}{}", if *full { ", which is full" } else { "" })
         }
+        Role::Operator { after, .. } => format!("operator's key, in the place of {after:.12}"),
         Role::Banned => "banned".to_owned(),
         Role::Disowned { from } => format!("anchor that is disowned from {from}"),
     }

@@ -133,6 +133,27 @@ fn a_new_spare_counts_once_it_is_signed_and_opens_the_items_from_before() {
 }
 
 #[test]
+fn items_and_replies_go_after_a_change_of_keys_to_people_who_have_either_file() {
+    let room = Newsroom::start();
+    let before = room.fetched_item("crane");
+    room.run_until("desk spare --home edna --out stick", |ran| ran.code == Some(0));
+    room.reply(&before, "first");
+    assert_eq!(room.keeping(), [""; 0]);
+    room.run("admin change-keys").ok();
+    let after = room.fetched_item("hook");
+    assert_eq!(room.keeping(), [""; 0]);
+    room.reply(&after, "second");
+    assert_eq!(room.replies(), ["first", "second"]);
+
+    room.add_editor("fay", STORY);
+    room.run_until("desk hand-over --home stick --story harbour", |ran| ran.code == Some(0));
+    assert_eq!(room.fetch_all("fay"), [before, after]);
+    fs::copy(room.path("alibi-network/network.toml"), room.path("ana/network.toml")).unwrap();
+    room.fetched_item("rope");
+    assert_eq!(room.replies(), ["first", "second"]);
+}
+
+#[test]
 fn a_kept_item_goes_again_if_its_bureau_loses_it_but_not_if_that_removes_it() {
     let room = Newsroom::start();
     let item = room.fetched_item("crane");

@@ -5,6 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use alibi_base::{Home, Peer};
+use alibi_records::roster::Member;
 use tokio::runtime::Runtime;
 
 use crate::FOLDER;
@@ -58,18 +59,21 @@ fn a_restore_learns_of_a_change_of_keys_from_its_source() {
 
     // The other folder is lost, and only its public file turns up.
     fs::copy(network.path(FOLDER).join("network.toml"), network.path(copy).join("network.toml")).unwrap();
-    let told = network.say(&format!("admin restore backup --group directory --home {copy}")).ok();
+    network.say(&format!("admin restore backup --group directory --home {copy}")).fails(2, "--only-spares");
+    network.say(&format!("admin change-keys --only-spares --home {copy}")).ok();
+    let listed = alibi_records::Network::of(&Home::new(network.path(copy))).unwrap();
+    alibi_base::files::write_toml(&network.home_of(crate::common::WITNESS).join("network.toml"), &listed).unwrap();
+    let restore = format!("admin restore backup --group directory --home {copy}");
+    let told =
+        eventually("the witness obeys", || Some(network.say(&restore)).filter(|it| it.code == Some(0)).ok_or(())).out;
     let home = told.lines().find_map(|line| line.strip_prefix("  ")).unwrap();
-    assert!(alibi_records::Network::of(&Home::new(network.path(home))).unwrap() == network.keys());
+    assert!(alibi_records::Network::of(&Home::new(network.path(home))).unwrap() == listed);
 
-    // The keys that it had to put back can be retired again.
+    // No key that the lost folder had is in use.
     for home in told.lines().filter_map(|line| line.strip_prefix("  ")) {
         network.spawn(home.rsplit('/').next().unwrap(), &["directory", "--home", home]);
     }
     eventually("the directory", || network.say(&format!("admin members --home {copy}")).out.find("tower").ok_or(()));
-    [" --only-spares", ""]
-        .iter()
-        .for_each(|it| drop(network.say(&format!("admin change-keys{it} --home {copy}")).ok()));
     assert!(!network.keys().snapshot_keys.contains(&Home::new(network.path(home)).signing_key().unwrap().public()));
 }
 
@@ -114,23 +118,67 @@ fn a_forced_removal_is_refused_before_it_is_made() {
 }
 
 #[test]
-fn keys_are_changed_again_after_the_folder_with_the_spares_was_lost() {
-    let network = Network::start();
+fn an_older_copy_takes_over_after_the_folder_was_lost_but_only_on_hosts_that_get_its_file() {
+    let mut network = Network::start();
     let copy = network.copy_folder();
+    network.add_editor("eve");
     network.say("admin change-keys").ok();
     fs::copy(network.path(FOLDER).join("network.toml"), network.path(copy).join("network.toml")).unwrap();
     fs::remove_dir_all(network.path(FOLDER).join("keys")).unwrap();
-    let change = |option: &str| network.say(&format!("admin change-keys{option} --home {copy}"));
-    let home = Home::new(network.path(copy).join(format!("hosts/{}/log-7100", network.ip)));
+    let (folder, within) = (network.path(copy), |command: &str| format!("{command} --home {copy}"));
+    let home = Home::new(folder.join(format!("hosts/{}/log-7100", network.ip)));
     let keys = || (alibi_records::Network::of(&home).unwrap().log_keys, home.signing_key().unwrap().public());
 
-    change("").fails(2, "--only-spares");
-    change(" --only-spares").ok();
+    network.say(&within("admin change-keys")).fails(2, "--only-spares");
+    network.say(&within("admin change-keys --only-spares")).ok();
     let (listed, in_use) = keys();
     assert_eq!(in_use, network.keys().log_keys[1]);
-    change("").ok();
+    network.say(&within("admin members")).fails(2, OUTDATED);
+
+    network.kill_replicas();
+    let replicas =
+        DIRECTORY_PORTS.map(|it| format!("directory-{it}")).into_iter().chain(LOG_PORTS.map(|it| format!("log-{it}")));
+    for name in replicas {
+        fs::copy(folder.join("network.toml"), network.home_of(&name).join("network.toml")).unwrap();
+        network.start_node(&name);
+    }
+    eventually("it obeys", || network.say(&within("status")).out.find("sign-editors").ok_or(()));
+    network.say("admin members").fails(2, OUTDATED);
+    assert!(network.say(&within("admin sign-editors")).ok().contains("eve's spare"));
+    network.say(&within("admin change-keys")).ok();
     assert_eq!(Some(&keys().1), listed.last());
     assert!(!network.keys().log_keys.contains(&keys().1));
+}
+
+#[test]
+fn no_node_obeys_a_retired_key_and_all_obey_the_new_one_before_they_have_the_new_file() {
+    let network = Network::start();
+    let (copy, old) = (network.copy_folder(), Home::new(network.path(FOLDER)).identity().unwrap());
+    // The nodes run in the folder that misses the change.
+    network.say(&format!("admin change-keys --home {copy}")).ok();
+    eventually("it is healthy", || {
+        Some(network.say(&format!("status --home {copy}"))).filter(|it| it.code == Some(0)).ok_or(())
+    });
+    network.say(&format!("admin backup backup --home {copy}")).ok();
+    network.say("status").fails(1, OUTDATED);
+    Runtime::new().unwrap().block_on(async {
+        let (listed, key) = (network.keys(), alibi_base::Identity::generate().public());
+        let node = alibi_rpc::Node::caller(&old, listed.directory[0].address).unwrap();
+        for member in [Member::editor(key, "former".into(), None, &old), Member::successor(&old, key)] {
+            let refused = alibi_directory::Admin::new(&node, &listed).enrol(vec![member]).await;
+            assert_eq!(refused, Err(alibi_rpc::Error::Denied.into()));
+        }
+        for (name, port) in [("directory", 7000), ("log", 7100)] {
+            let replica = Peer {
+                key: network.key_in(network.home_of(&format!("{name}-{port}"))),
+                address: (network.ip, port).into(),
+            };
+            assert!(alibi_replica::status(&node, replica, Duration::from_secs(5)).await.is_err(), "{name}");
+        }
+    });
+    network.say(&format!("admin revoke operator --home {copy}")).fails(2, "nobody is called");
+    // Whoever has the hosts can overrule a change that she did not make.
+    assert!(network.say("admin change-keys --only-spares").ok().contains("only from then on"));
 }
 
 #[test]

@@ -197,7 +197,7 @@ fn no_order_needs_a_tidy_folder_or_a_listed_relay_and_no_hold_the_directory() {
 }
 
 #[test]
-fn a_copy_of_the_folder_that_missed_a_change_of_keys_hands_out_none_but_still_revokes() {
+fn a_copy_of_the_folder_that_missed_a_change_of_keys_hands_out_none_and_revokes_nobody() {
     let network = Network::start();
     let (copy, landmark) = (network.copy_folder(), network.landmark("far", 7310));
     network.say("admin change-keys").ok();
@@ -213,7 +213,7 @@ fn a_copy_of_the_folder_that_missed_a_change_of_keys_hands_out_none_but_still_re
     }
     network.say(&format!("admin remove-replica {old} --home {copy}")).fails(2, "has changed the keys");
     assert_eq!(std::fs::read(&listed).unwrap(), before);
-    network.say(&format!("admin revoke tower --home {copy}")).ok();
+    network.say(&format!("admin revoke tower --home {copy}")).fails(2, "has changed the keys");
 
     let [keys, public] = ["keys", "network.toml"].map(|name| network.path(FOLDER).join(name));
     let copied = std::process::Command::new("cp").arg("-r").args([keys, public, network.path(copy)]).status();

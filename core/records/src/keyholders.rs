@@ -12,6 +12,7 @@ use crate::Network;
 use crate::masthead::{Card, Masthead, SignedMasthead};
 use crate::receipts::story_key;
 use crate::roster::{Member, Role, Roster};
+use crate::succession::Succession;
 
 /// Holds the spare in an editor's home, until she moves it out.
 pub const SPARE_FILE: &str = "spare.key";
@@ -32,6 +33,8 @@ pub struct Spare {
 pub struct Keyholders {
     pub editors: Vec<Card>,
     pub spares: Vec<Spare>,
+    /// They lead to the key that signed these.
+    pub successions: Vec<Succession>,
 }
 
 /// The directory's word to one reporter on a story's keys. Only its masthead goes into an item.
@@ -39,6 +42,7 @@ pub struct Keyholders {
 pub struct Keyring {
     pub masthead: SignedMasthead,
     spares: Vec<Spare>,
+    successions: Vec<Succession>,
     signature: Signature,
 }
 
@@ -47,7 +51,7 @@ impl Member {
     pub fn spare_of(editor: &Member, key: PublicKey, operator: &Identity) -> Self {
         let stories = if let Role::Editor { stories, .. } = &editor.role { stories.clone() } else { Some(Vec::new()) };
         let (name, editor) = (format!("{}'s spare", editor.name), editor.key);
-        let signature = operator.sign(SPARE, &codec::encode(&(key, editor)));
+        let signature = sign_spare(key, editor, operator);
         Self { key, name, role: Role::Spare { editor, stories, signature, is_apart: false } }
     }
 
@@ -55,6 +59,10 @@ impl Member {
         let Role::Spare { editor, signature, is_apart, .. } = self.role else { return None };
         Some(Spare { key: self.key, editor, is_apart, signature })
     }
+}
+
+pub(crate) fn sign_spare(key: PublicKey, editor: PublicKey, operator: &Identity) -> Signature {
+    operator.sign(SPARE, &codec::encode(&(key, editor)))
 }
 
 impl Role {
@@ -82,12 +90,13 @@ impl Keyholders {
         let is_present = |spare: &Spare| editors.binary_search_by_key(&spare.editor, |card| card.key).is_ok();
         let mut spares = Vec::from_iter(roster.members().filter_map(Member::as_spare).filter(is_present));
         spares.sort_by_key(|spare| spare.key);
-        Self { editors, spares }
+        Self { editors, spares, successions: roster.successions() }
     }
 
-    /// Whether this network's operator has put each key on this story.
+    /// Whether the present key of this network's operator has put each on this story.
     #[must_use]
     pub fn are_signed(&self, story: &str, network: &Network) -> bool {
+        let network = &network.as_of_now(&self.successions);
         let is_an_editors = |spare: &Spare| self.editors.iter().any(|card| card.key == spare.editor);
         self.editors.iter().all(|card| card.is_for(story, network))
             && self.spares.iter().all(|spare| is_an_editors(spare) && spare.is_signed(network))
@@ -134,16 +143,19 @@ pub fn in_words(stories: &[Option<String>]) -> String {
 impl Keyring {
     /// `None` unless she is a reporter.
     pub fn of(roster: &Roster, story: String, asker: Member, nonce: [u8; 16], key: &Identity) -> Option<Self> {
-        let spares = Keyholders::of(roster, &story).spares;
+        let Keyholders { spares, successions, .. } = Keyholders::of(roster, &story);
         let masthead = Masthead::of(roster, story, asker, nonce)?.sign(key);
-        Some(Self { signature: key.sign(KEYRING, &codec::encode(&(&masthead, &spares))), masthead, spares })
+        let signature = key.sign(KEYRING, &codec::encode(&(&masthead, &spares, &successions)));
+        Some(Self { masthead, spares, successions, signature })
     }
 
-    /// As [`SignedMasthead::verify`], for the spares too.
+    /// As [`SignedMasthead::verify`], for the spares too, and by no key of the operator's that is retired.
     pub fn verify(&self, network: &Network, reporter: &PublicKey, story: &str) -> Option<(&Masthead, Keyholders)> {
-        let (masthead, text) =
-            (self.masthead.verify(network, reporter, story)?, codec::encode(&(&self.masthead, &self.spares)));
-        let holders = Keyholders { editors: masthead.editors.clone(), spares: self.spares.clone() };
+        let Self { masthead, spares, successions, .. } = self;
+        let text = codec::encode(&(masthead, spares, successions));
+        let masthead = masthead.verify(&network.following(successions), reporter, story)?;
+        let holders =
+            Keyholders { editors: masthead.editors.clone(), spares: spares.clone(), successions: successions.clone() };
         let is_signed = network.snapshot_keys.iter().any(|key| key.verifies(KEYRING, &text, &self.signature));
         (is_signed && holders.are_signed(story, network)).then_some((masthead, holders))
     }
@@ -233,5 +245,27 @@ mod tests {
         assert_eq!(keys(&keyring(&spare(&edna, 8, false, 2))), None);
         sound.spares[0].is_apart = true;
         assert_eq!(keys(&sound), None);
+    }
+
+    #[test]
+    fn once_the_operators_key_is_replaced_only_the_new_one_puts_a_key_on_a_story_whichever_file_a_reporter_has() {
+        let (old, new, ana) = (identity(1), identity(9), identity(3).public());
+        let (edna, successor) = (editor(5, "edna", None), Member::successor(&old, new.public()));
+        let hers = spare(&edna, 8, true, 1);
+        let [signed, spared] = [&edna, &hers].map(|it| it.signed_by(&new).unwrap());
+        for operator_keys in [vec![old.public()], vec![old.public(), new.public()]] {
+            let ((name, log_keys, directory, witnesses), snapshot_keys) =
+                (Default::default(), vec![identity(2).public()]);
+            let network = Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory, witnesses };
+            let holds = |members: [&Member; 2]| {
+                let (asker, roster) = (
+                    Member { key: ana, name: "ana".into(), role: Role::Client },
+                    roster_of(&[members[0], members[1], &successor]),
+                );
+                let keyring = Keyring::of(&roster, "harbour".into(), asker, [0; 16], &identity(2)).unwrap();
+                keyring.verify(&network, &ana, "harbour").is_some_and(|(_, holders)| holders.are_two(|_| true))
+            };
+            assert_eq!([[&signed, &spared], [&edna, &spared], [&signed, &hers]].map(holds), [true, false, false]);
+        }
     }
 }

@@ -20,6 +20,7 @@ pub mod roster;
 mod scope;
 pub mod snapshot;
 mod stored;
+pub mod succession;
 pub mod volunteers;
 pub mod witness;
 pub mod word;

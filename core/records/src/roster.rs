@@ -12,6 +12,7 @@ use alibi_proof::Disc;
 use serde::{Deserialize, Serialize};
 
 use crate::receipts::Day;
+use crate::succession::Succession;
 
 /// Fewer hex digits than this are not taken for a key.
 const SHORT_KEY_DIGITS: usize = 12;
@@ -34,6 +35,8 @@ struct Index {
     unstarted: BTreeSet<u16>,
     /// Each one's rank by key among its bureau's, and their number.
     instances: BTreeMap<PublicKey, (usize, usize)>,
+    /// By the key that each retires.
+    successions: BTreeMap<PublicKey, Succession>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +96,11 @@ pub enum Role {
         /// She has said that it has left her home.
         is_apart: bool,
     },
+    /// A key that [succeeded](crate::succession) another as the operator's.
+    Operator {
+        after: PublicKey,
+        signature: Signature,
+    },
 }
 
 impl Role {
@@ -118,9 +126,9 @@ impl Role {
         matches!(self, Self::Client | Self::Invitation)
     }
 
-    /// Whether it stands against its key, and so must outlast a restore from any folder.
+    /// Whether it stands against a key, and so must outlast a restore from any folder.
     pub fn is_bar(&self) -> bool {
-        matches!(self, Self::Banned | Self::Disowned { .. })
+        matches!(self, Self::Banned | Self::Disowned { .. } | Self::Operator { .. })
     }
 
     /// Whether it is the role of one of the cooperative's processes, rather than of a person.
@@ -202,6 +210,16 @@ impl Roster {
         }
     }
 
+    pub fn successions(&self) -> Vec<Succession> {
+        self.index().successions.values().copied().collect()
+    }
+
+    /// The key to obey, for a node whose `network.toml` ends with this one.
+    pub fn operator_after(&self, listed: PublicKey) -> PublicKey {
+        let all = &self.index().successions;
+        std::iter::successors(Some(listed), |key| Some(all.get(key)?.to)).take(all.len() + 1).last().unwrap_or(listed)
+    }
+
     fn index(&self) -> &Index {
         self.index.get_or_init(|| {
             let (mut index, mut full_shards) = (Index::default(), BTreeSet::new());
@@ -224,6 +242,9 @@ impl Roster {
             for keys in bureaus.values() {
                 index.instances.extend(keys.iter().enumerate().map(|(rank, &key)| (key, (rank, keys.len()))));
             }
+            let mut successions = Vec::from_iter(self.people.values().filter_map(Member::as_succession));
+            successions.sort_by_key(|it| it.to);
+            index.successions.extend(successions.into_iter().map(|it| (it.from, it)));
             index
         })
     }

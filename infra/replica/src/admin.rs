@@ -260,7 +260,7 @@ impl Admin {
 
 impl Member {
     pub fn serve_operator(self: &Arc<Self>) {
-        let operator = |member: &Self, key: &PublicKey| *key == member.operator;
+        let operator = |member: &Self, key: &PublicKey| *key == *member.operator.lock();
         self.serve(operator, async |member, _, GetStatus| member.status());
         self.serve(operator, async |member, _, GetDamage| blocking(move || Ok(member.files.unmended())).await.ok()?);
         self.serve(operator, async |member, _, bar| member.bar(bar).await);

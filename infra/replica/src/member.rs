@@ -44,7 +44,7 @@ pub(crate) const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Member {
     pub node: Node,
-    pub operator: PublicKey,
+    pub operator: parking_lot::Mutex<PublicKey>,
     pub tuning: Tuning,
     pub disk: Arc<Disk>,
     pub wal: Wal,
@@ -115,7 +115,7 @@ impl Member {
             }),
             state,
             was_registered: Arc::new(disk.registered().try_exists()?.into()),
-            operator,
+            operator: operator.into(),
             tuning,
             disk,
             wal,

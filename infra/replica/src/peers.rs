@@ -63,7 +63,7 @@ impl Member {
         self.serve_within(members, async |member, _, cover| member.cover(cover).await);
         self.serve_within(members, async |member, _, LastSave| member.state.saved());
         self.serve_within(
-            |member, key| member.roll.member(key).is_some() || *key == member.operator,
+            |member, key| member.roll.member(key).is_some() || *key == *member.operator.lock(),
             async |member, _, fetch: Fetch| {
                 let answer = member.disk.unless_reads_hang(fetch.answer(member.files.clone())).await;
                 answer.map_err(|why| why.to_string())?

@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use alibi_base::codec;
+use alibi_base::{PublicKey, codec};
 use alibi_rpc::Node;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
@@ -155,6 +155,16 @@ impl<M: Machine> Replica<M> {
     /// `None` while the disk is empty.
     pub fn epoch(&self) -> Option<Epoch> {
         self.member.roll.epoch()
+    }
+
+    /// Takes this key for the operator's, in place of the one before.
+    pub fn obey(&self, operator: PublicKey) {
+        *self.member.operator.lock() = operator;
+    }
+
+    /// As [`Self::local`], but of whatever its disk has, even while it catches up.
+    pub fn unchecked<T>(&self, view: impl FnOnce(&M) -> T) -> Option<T> {
+        self.member.state.view(view)
     }
 
     pub fn status(&self) -> Status {

@@ -39,9 +39,7 @@ impl Registers {
     /// A set that was founded later has none of the old members, so this witness then never serves again.
     pub fn seal(&mut self, set: WitnessSet, network: &Network) {
         let Standing { set: own, copied } = &mut self.standing;
-        if (set.founded, set.generation) > (own.founded, own.generation)
-            && network.operator_keys.last().is_some_and(|operator| set.is_by(operator))
-        {
+        if (set.founded, set.generation) > (own.founded, own.generation) && set.is_named_by(network) {
             *copied = copied.filter(|_| set.founded == own.founded);
             *own = set;
         }

@@ -212,9 +212,7 @@ impl Witness {
     }
 
     fn may_follow(&self, own: &WitnessSet, set: &WitnessSet) -> bool {
-        set.founded == own.founded
-            && set.generation >= own.generation
-            && self.network.read().operator_keys.last().is_some_and(|operator| set.is_by(operator))
+        set.founded == own.founded && set.generation >= own.generation && set.is_named_by(&self.network.read())
     }
 
     async fn standing(&self) -> Result<Standing, Error> {

@@ -10,6 +10,7 @@ use alibi_protocol::mail::{Answer, Ask, Failure, MAX_ANSWER_BYTES, MAX_ASK_BYTES
 use alibi_records::keyholders::{Keyholders, Keyring, Spare};
 use alibi_records::receipts::same_story;
 use alibi_records::roster::{Member, Role, Roster};
+use alibi_records::succession::Succession;
 use alibi_replica::Unavailable;
 use alibi_rpc::{Call, Node};
 use serde::{Deserialize, Serialize};
@@ -80,6 +81,7 @@ pub struct Newsroom {
     /// Those asked for who are still enrolled.
     pub reporters: BTreeMap<PublicKey, String>,
     pub spare: Option<Spare>,
+    pub successions: Vec<Succession>,
     /// Hers among [those of the roster](Roster::stories_with_one_key).
     pub stories_with_one_key: Vec<Option<String>>,
 }
@@ -96,7 +98,14 @@ impl GetNewsroom {
         let mut stories_with_one_key = roster.stories_with_one_key();
         stories_with_one_key
             .retain(|story| story.as_ref().map_or(editor.role.stories() == Some(None), |story| editor.edits(story)));
-        Some(Newsroom { editor, bureaus, reporters, spare: spare_of(roster, caller), stories_with_one_key })
+        Some(Newsroom {
+            editor,
+            bureaus,
+            reporters,
+            spare: spare_of(roster, caller),
+            successions: roster.successions(),
+            stories_with_one_key,
+        })
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use alibi_base::PublicKey;
 use alibi_records::roster::{Member, Role, Roster};
+use alibi_records::succession::Succession;
 use serde::{Deserialize, Serialize};
 
 use crate::reporters::Table;
@@ -41,7 +42,9 @@ impl Ledger {
         let is_member = |key| roster.get(key).is_some() || reporters.get(key).is_some();
         // A reporter who joins changes her key with no order.
         let as_expected = |turn| turn == self.turn && order.removed.iter().all(is_member);
-        let admitted = order.turn.is_none_or(|turn| as_expected(turn) && !drops_a_used_shard(order, roster))
+        let is_rival = |it: Succession| roster.operator_after(it.from) != it.from;
+        let admitted = !order.enrolled.iter().filter_map(Member::as_succession).any(is_rival)
+            && order.turn.is_none_or(|turn| as_expected(turn) && !drops_a_used_shard(order, roster))
             && self.done.insert(order.id);
         if admitted {
             self.turn += u64::from(order.turn.is_some());
@@ -135,6 +138,18 @@ mod tests {
             [true, true, false, true]
         );
         assert_eq!(orders.each_ref().map(|order| ledger.admit(order, &roster, &Table::default())), [false; 4]);
+    }
+
+    #[test]
+    fn a_key_of_the_operators_has_one_successor() {
+        let (mut ledger, mut roster, old) = (Ledger::default(), Roster::default(), alibi_base::Identity::generate());
+        let change = |id: u8| Order {
+            enrolled: vec![Member::successor(&old, PublicKey([id; 32]))],
+            ..order(id.into(), None, &[])
+        };
+        assert!(ledger.admit(&change(1), &roster, &Table::default()));
+        roster.insert(change(1).enrolled.remove(0));
+        assert!(!ledger.admit(&change(2), &roster, &Table::default()));
     }
 
     #[test]

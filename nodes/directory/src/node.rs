@@ -95,6 +95,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             replica: replica.clone(),
             group,
             network,
+            listed_operator: operator,
             reads,
             bureaus: bureaus.clone(),
             reminder,
@@ -103,6 +104,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             signing_key: signing_key.clone(),
         };
         server.serve_all();
+        tokio::spawn(server.follow_operator());
         tracing::info!(address = %own.address, "directory replica started");
         found(&replica, founders).await;
         let own = replica.clone();
@@ -152,6 +154,8 @@ struct Server {
     replica: Replica<State>,
     group: Group,
     network: Arc<Network>,
+    /// The last in `network.toml`.
+    listed_operator: PublicKey,
     reads: Arc<Reads>,
     bureaus: Arc<Keeper>,
     reminder: Reminder,
@@ -189,9 +193,22 @@ impl Server {
         self.replica.local(|state| state.member(key).map(|member| member.role)).ok().flatten()
     }
 
+    fn operator(&self) -> PublicKey {
+        let listed = self.listed_operator;
+        self.replica.unchecked(|state| state.view.roster.operator_after(listed)).unwrap_or(listed)
+    }
+
+    async fn follow_operator(self) {
+        let mut applied = self.replica.applied();
+        loop {
+            self.replica.obey(self.operator());
+            let Ok(()) = applied.changed().await else { return };
+        }
+    }
+
     fn allows(&self, callers: Callers, key: &PublicKey) -> bool {
         let role = || self.role(key);
-        self.network.operator_keys.contains(key)
+        *key == self.operator()
             || match callers {
                 Callers::Operator => false,
                 Callers::Replicas => self.replica.status().voters.iter().any(|replica| replica.key == *key),
@@ -230,7 +247,7 @@ impl Server {
     }
 
     fn shuts_out(&self, state: &State, key: &PublicKey) -> bool {
-        state.is_closed && !self.network.operator_keys.contains(key)
+        state.is_closed && *key != state.view.roster.operator_after(self.listed_operator)
     }
 
     /// Refuses what was `read` of a state that must tell the caller nothing.

@@ -22,6 +22,7 @@ mod loss;
 mod machine;
 mod node;
 mod obeying;
+mod operator;
 mod reading;
 pub mod released;
 mod released_mark;

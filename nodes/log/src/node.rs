@@ -125,6 +125,7 @@ impl Server {
         let archive = configured.as_ref().map(|it| it.archive.clone());
         let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar, archive));
         let mut tasks = JoinSet::new();
+        tasks.spawn(log.clone().follow_operator());
         tasks.spawn(log.clone().answer_for_deposits());
         // It recovers with its shard meanwhile, and serves nobody. A closed directory gives it deposits, but no roster.
         Seat::in_roster(&directory, key).await;
@@ -193,8 +194,7 @@ fn answer_early(home: &Home, operator: PublicKey) -> Option<(Peer, Node)> {
 fn serve(node: &Node, log: Arc<Reading>, cosigning: Arc<Cosigning>, intake: Intake) {
     let endpoint = || with_role(&log.directory, |role| matches!(role, Role::Endpoint { .. }));
     ListedKeys::serve(node, &log.network);
-    let operators = log.network.operator_keys.clone();
-    let operator = move |key: &PublicKey| operators.contains(key);
+    let operator = log.is_operator();
 
     let it = intake.clone();
     node.serve(endpoint(), move |_, call: Submit| it.clone().submit(call));

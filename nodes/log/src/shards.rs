@@ -159,7 +159,7 @@ async fn newer_witnesses(
     let in_force = read.map(|Reading { set, .. }| (set.founded, set.generation, set.generation));
     let told = shards.first()?.0.call_soonest(&GetWitnesses, WITNESS_TIME).await.ok()?;
     let is_newer = in_force.max(network.witnesses.as_ref().map(age)) < Some(age(&told));
-    (is_newer && network.operator_keys.iter().any(|key| told.is_by(key))).then_some(told)
+    (is_newer && told.is_named_by(network)).then_some(told)
 }
 
 async fn listed_shards(

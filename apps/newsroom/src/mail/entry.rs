@@ -312,7 +312,12 @@ impl Entry {
                 ..Settings::default()
             },
         };
-        let own = Cover { contents, recipients: vec![identity.public()], heading: Heading::Unaddressed };
+        let own = Cover {
+            contents,
+            recipients: vec![identity.public()],
+            heading: Heading::Unaddressed,
+            successions: Vec::new(),
+        };
         create(&draft.path().join(OWN_COVER))?.write_all(&own.seal(identity)?)?;
         fs::rename(body, draft.path().join(item.label().to_string()))?;
         write(&draft.path().join(ENTRY), &item)?;
@@ -391,7 +396,12 @@ impl Entry {
             Heading::Item(ItemHeading { masthead, mailbox, fetched: self.item.fetched_label(reporter).shelf });
         let spares = editors.holders.spares.iter().map(|spare| spare.key);
         let others = Vec::from_iter(spares.chain([contents.senders_key().public()]));
-        let cover = Cover { contents, recipients: editors.masthead.keys(), heading };
+        let cover = Cover {
+            contents,
+            recipients: editors.masthead.keys(),
+            heading,
+            successions: editors.holders.successions.clone(),
+        };
         let cover = cover.seal_also_to(&others, &reporter.identity)?;
         self.change(|item| item.sealed_to.clear())?;
         let replace = |parcel: File| {

@@ -22,8 +22,9 @@ use problem::{Cause, Problem};
 use serde::Serialize;
 use witnesses::WitnessStates;
 
+use crate::editors::newly_signed;
 use crate::replicas::log_groups;
-use crate::session::GoneBack;
+use crate::session::{Denied, GoneBack};
 use crate::strays::{advice, strays};
 use crate::{Folder, Session};
 
@@ -66,6 +67,8 @@ impl Session {
         let mut status = rest.unwrap_or_else(|why| {
             let problem = if why.is::<GoneBack>() {
                 Cause::DirectoryGoneBack.of("the directory", why)
+            } else if why.is::<Denied>() {
+                Cause::FolderUnusable.of("the operator's folder", why)
             } else {
                 Cause::DirectoryUnread
                     .of("the directory", "it cannot be read, so no bureau, relay or planner can be found")
@@ -119,7 +122,7 @@ impl Session {
         let closed = self.directory.is_closed().await?.then(|| Cause::DirectoryClosed.of("the directory", CLOSED));
         let problems =
             closed.into_iter().chain(strays.keys().map(forgotten)).chain(self.unwitnessed(&groups).await).collect();
-        let unsigned = view.roster.members().any(|member| member.is_unsigned_editor());
+        let unsigned = newly_signed(&view.roster, &self.folder.home().identity()?).next().is_some();
         let mut notes = Vec::from_iter(
             unsigned.then(|| "some editors get no items until you run `alibi admin sign-editors`".into()),
         );

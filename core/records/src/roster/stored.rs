@@ -26,6 +26,7 @@ pub enum Role {
     Disowned { from: Day },
     SignedEditor { stories: Option<Vec<String>>, signatures: Vec<Signature> },
     Spare { editor: PublicKey, stories: Option<Vec<String>>, signature: Signature, is_apart: bool },
+    Operator { after: PublicKey, signature: Signature },
 }
 
 impl From<super::Role> for Role {
@@ -46,6 +47,7 @@ impl From<super::Role> for Role {
             super::Role::Spare { editor, stories, signature, is_apart } => {
                 Self::Spare { editor, stories, signature, is_apart }
             }
+            super::Role::Operator { after, signature } => Self::Operator { after, signature },
             super::Role::Banned => Self::Banned,
             super::Role::Disowned { from } => Self::Disowned { from },
         }
@@ -70,6 +72,7 @@ impl From<Role> for super::Role {
             Role::Spare { editor, stories, signature, is_apart } => {
                 Self::Spare { editor, stories, signature, is_apart }
             }
+            Role::Operator { after, signature } => Self::Operator { after, signature },
             Role::Banned => Self::Banned,
             Role::Disowned { from } => Self::Disowned { from },
         }

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use alibi_base::{Identity, Peer, PublicKey, Signature, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::Network;
 use crate::receipts::Day;
 
 const SET: &str = "alibi witnesses 1";
@@ -21,21 +22,21 @@ pub struct WitnessSet {
     pub founded: Option<u64>,
     /// How often its members have changed.
     pub generation: u64,
-    signature: Signature,
+    signature: Aside<Signature>,
     pub members: Vec<Peer>,
     /// The members of the generation before, from whom these copy the registers.
     pub previous: Vec<Peer>,
+    /// Whether it was seen to serve in place of the one before it. That needs no signature, since it only makes a caller
+    /// believe fewer witnesses.
     #[serde(default)]
-    took_over: TookOver,
+    took_over: Aside<bool>,
 }
 
-/// Whether a set was seen to serve in place of the one before it. That is news of the set, and no part of it.
-///
-/// It needs no signature, since it only makes a caller believe fewer witnesses.
+/// What goes with a set, and is no part of it. So a set stays the same when a later key of the operator's signs it.
 #[derive(Debug, Clone, Copy, Default, Eq, Serialize, Deserialize)]
-struct TookOver(bool);
+struct Aside<T>(T);
 
-impl PartialEq for TookOver {
+impl<T> PartialEq for Aside<T> {
     fn eq(&self, _: &Self) -> bool {
         true
     }
@@ -73,13 +74,22 @@ impl WitnessSet {
         members: Vec<Peer>,
         previous: Vec<Peer>,
     ) -> Self {
-        let (signature, took_over) = (Signature([0; 64]), TookOver(false));
-        let unsigned = Self { founded, generation, signature, members, previous, took_over };
-        Self { signature: operator.sign(SET, &unsigned.message()), ..unsigned }
+        let (signature, took_over) = (Aside(Signature([0; 64])), Aside(false));
+        Self { founded, generation, signature, members, previous, took_over }.signed_by(operator)
+    }
+
+    pub fn signed_by(self, operator: &Identity) -> Self {
+        Self { signature: Aside(operator.sign(SET, &self.message())), ..self }
+    }
+
+    /// Whether the operator's present key has signed it: this copy, or the one in `network.toml`.
+    pub fn is_named_by(&self, network: &Network) -> bool {
+        let mut copies = [self].into_iter().chain(network.witnesses.iter().filter(|own| *own == self));
+        copies.any(|set| network.operator_keys.last().is_some_and(|operator| set.is_by(operator)))
     }
 
     pub fn is_by(&self, operator: &PublicKey) -> bool {
-        operator.verifies(SET, &self.message(), &self.signature)
+        operator.verifies(SET, &self.message(), &self.signature.0)
     }
 
     fn message(&self) -> Vec<u8> {
@@ -93,7 +103,7 @@ impl WitnessSet {
 
     /// The same set, for a caller that should know of a generation which has served.
     pub fn knowing(self, served: u64) -> Self {
-        Self { took_over: TookOver(served >= self.generation), ..self }
+        Self { took_over: Aside(served >= self.generation), ..self }
     }
 
     pub fn has(&self, key: &PublicKey) -> bool {

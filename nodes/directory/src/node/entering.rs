@@ -28,7 +28,7 @@ impl Server {
 
     /// A prune is how a full disk gets room, so these may use the reserve. Returns whether the ledger has them all.
     async fn enter(&self, entries: &[Arc<Entry>], command: Command) -> Result<bool, Unavailable> {
-        if entries.iter().all(|entry| entry.is_signed(&self.network.operator_keys)) {
+        if entries.iter().all(|entry| entry.is_signed(&[self.operator()])) {
             self.replica.propose_to_free(&command).await?;
         }
         let has_all = self.replica.local(|state| entries.iter().all(|entry| state.retention.has(entry.id)))?;

@@ -106,8 +106,7 @@ pub(crate) fn serve(
             looking: ().into(),
         })
     });
-    let operators = log.network.operator_keys.clone();
-    let is_operator = move |key: &PublicKey| operators.contains(key);
+    let is_operator = log.is_operator();
     let archive = log.archive.clone();
     let (is_replica, own) = (Arc::new(is_replica), keeper.clone());
     let gate = is_replica.clone();

@@ -79,14 +79,11 @@ impl Cosigning {
         log: Arc<Reading>,
         is_replica: impl Fn(&PublicKey) -> bool + Send + Sync + 'static,
     ) {
-        let (_, operators) = (self.node.set(node.clone()), log.network.operator_keys.clone());
-        node.serve(
-            move |key| operators.contains(key),
-            move |_, GetStranded| {
-                let stranded = self.lines.iter().filter(|line| line.is_stranded());
-                std::future::ready(stranded.map(|line| line.key.name().to_owned()).collect())
-            },
-        );
+        self.node.set(node.clone()).ok();
+        node.serve(log.is_operator(), move |_, GetStranded| {
+            let stranded = self.lines.iter().filter(|line| line.is_stranded());
+            std::future::ready(stranded.map(|line| line.key.name().to_owned()).collect())
+        });
         node.serve(is_replica, move |_, CommitOffer(cosigners)| commit(log.clone(), cosigners));
     }
 
