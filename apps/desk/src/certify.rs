@@ -65,6 +65,7 @@ impl<'a> Certifier<'a> {
             std::fs::rename(&path, aside).with_context(|| path.display().to_string())
         };
         word.take_if(|word| self.memory.outdates(word)).iter().try_for_each(set_aside)?;
+        let mut is_retired = kept.as_ref().is_some_and(|it| folder.check(it).is_ok_and(|it| it.is_by_retired_key));
         let write = |certificate: &Certificate| {
             files::write_durably(&path, certificate.to_json().as_bytes()).with_context(|| path.display().to_string())
         };
@@ -77,7 +78,7 @@ impl<'a> Certifier<'a> {
         let is_final =
             |word: &Word| word.attempts.is_counted() || word.given_on.0.saturating_sub(word.last_day.0) > OPEN_DAYS;
         let patience = if word.is_none() { self.begun + CLOSING_TIME } else { Instant::now() };
-        while !word.as_ref().is_some_and(is_final)
+        while (std::mem::take(&mut is_retired) || !word.as_ref().is_some_and(is_final))
             && let Ok(listing) = Listing::read(&folder.path)
             && let Some((certificate, newer)) =
                 self.ask(listing, folder).await.inspect_err(|_| self.has_failed.store(true, Relaxed))?

@@ -336,8 +336,16 @@ mod tests {
         let scratch = tempfile::tempdir().unwrap();
         let home = Home::new(scratch.path());
         let (name, [operator_keys, snapshot_keys, log_keys], directory, witnesses) = Default::default();
-        let network =
-            Network { format: Network::FORMAT, name, operator_keys, snapshot_keys, log_keys, directory, witnesses };
+        let network = Network {
+            format: Network::FORMAT,
+            name,
+            operator_keys,
+            snapshot_keys,
+            log_keys,
+            directory,
+            witnesses,
+            retired: Vec::new(),
+        };
         files::write_toml(&home.network_path(), &network).unwrap();
         files::write_durably(&scratch.path().join("identity.key"), Identity::generate().key_file().as_bytes()).unwrap();
         let desk = Desk::open(&home).unwrap();

@@ -9,12 +9,13 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use alibi_base::{BadInput, Identity, Peer, PublicKey, files};
 use alibi_directory::{Legacy, ListedKeys, Order, View, key_changes};
-use alibi_records::Network;
+use alibi_records::receipts::Day;
 use alibi_records::witness::GroupName;
+use alibi_records::{Network, Retired};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -82,6 +83,16 @@ impl Session {
         Ok(lists.iter().flatten().all(|listed| own.starts_with(listed)).then_some(()).ok_or_else(outdated)?)
     }
 
+    /// Those of these replicas that have yet to restart with the keys in use.
+    pub(crate) async fn with_retired_keys(&self, replicas: impl Iterator<Item = Peer>) -> Vec<(Peer, Day)> {
+        let ask = async |replica: Peer| {
+            let listed = self.node.call(replica, &ListedKeys, ASK_TIME).await.ok()?;
+            Some((replica, self.folder.network.last_day_of(crate::folder::in_use(&listed)?)?))
+        };
+        let asked = replicas.filter(|_| !self.folder.network.retired.is_empty());
+        join_all(asked.map(ask)).await.into_iter().flatten().collect()
+    }
+
     /// Whether the directory obeys a key that some other copy has named, although its hosts have no later file than this one.
     async fn is_ousted(&self) -> bool {
         let ask = async |replica: Peer| self.node.call(replica, &ListedKeys, ASK_TIME).await.ok();
@@ -128,14 +139,15 @@ impl Folder {
                     folder.new_key()?
                 }
             };
-            let to_use = to_use?;
+            let (to_use, today) =
+                (to_use?, session.directory.disowned().await.ok().and_then(|it| it.as_of.parse().ok()));
             operator = Some(successor.public());
             files::write_toml(&mark, &Changing { from, operator, told_in: None })?;
             session
                 .name_successor(&successor)
                 .await
                 .map_err(|why| if why.is::<Denied>() { outdated().into() } else { why })?;
-            folder.list_keys(&successor, only_spares.then_some(to_use))?;
+            folder.list_keys(&successor, only_spares.then_some(to_use), today)?;
         }
         let _ = fs::remove_file(folder.home().path().join(PUT_BACK));
         session()?.present_keys().await?;
@@ -205,14 +217,25 @@ impl Folder {
 
 impl Locked {
     /// Lists the operator's new key, and new spares. Signing keys that are `in_use` come before those.
-    fn list_keys(&mut self, operator: &Identity, in_use: Option<Vec<PublicKey>>) -> anyhow::Result<()> {
+    fn list_keys(
+        &mut self,
+        operator: &Identity,
+        in_use: Option<Vec<PublicKey>>,
+        today: Option<Day>,
+    ) -> anyhow::Result<()> {
         let spares = self.new_signing_keys()?;
+        // A date that is too early would fail sound receipts. The replicas have the rest of today, and tomorrow, to restart.
+        let last_day = Day(Day::of(SystemTime::now()).max(today.unwrap_or(Day(0))).0 + 1);
         self.publish(|network| {
             network.operator_keys.push(operator.public());
             network.witnesses = network.witnesses.take().map(|set| set.signed_by(operator));
             for (place, list) in [&mut network.snapshot_keys, &mut network.log_keys].into_iter().enumerate() {
                 list.extend(in_use.iter().map(|keys| keys[place]).chain([spares[place]]));
             }
+            let (earlier, present) = network.log_keys.split_at(network.log_keys.len() - 2);
+            let retired = |&key| Retired { key, last_day: network.last_day_of(&key).unwrap_or(last_day) };
+            let earlier = BTreeSet::from_iter(earlier.iter().filter(|key| !present.contains(key)));
+            network.retired = earlier.into_iter().map(retired).collect();
         })?;
         self.take_up_key()
     }
@@ -220,6 +243,6 @@ impl Locked {
     /// It asks nobody. Only whoever can put a `network.toml` on the hosts gains anything by it.
     fn take_over(&mut self) -> anyhow::Result<()> {
         let in_use = self.keys_to_use(true).or_else(|_| self.new_signing_keys().map(Vec::from))?;
-        self.list_keys(&self.new_key()?, Some(in_use))
+        self.list_keys(&self.new_key()?, Some(in_use), None)
     }
 }

@@ -46,8 +46,16 @@ pub fn init(layout: &Layout, path: &Path) -> anyhow::Result<Vec<Home>> {
     let directory = replicas.iter().map(|(_, peer)| directory_replica(*peer)).collect();
     let name = layout.name.clone().unwrap_or_default();
     let [operator_keys, snapshot_keys, log_keys] = Default::default();
-    let network =
-        Network { format: Network::FORMAT, name, operator_keys, snapshot_keys, log_keys, directory, witnesses: None };
+    let network = Network {
+        format: Network::FORMAT,
+        name,
+        operator_keys,
+        snapshot_keys,
+        log_keys,
+        directory,
+        witnesses: None,
+        retired: Vec::new(),
+    };
     let unfinished = Unfinished::begin(path)?;
     let witnesses = new_keys(&layout.witnesses());
     let folder = Folder::create(path, network, witnesses.iter().map(|(_, peer)| *peer).collect())?;

@@ -32,7 +32,7 @@ fn contents() -> Contents {
 fn network() -> Network {
     let (operator_keys, snapshot_keys) = (vec![person(8).public()], vec![person(9).public()]);
     let (name, log_keys, directory, witnesses) = Default::default();
-    Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory, witnesses }
+    Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory, witnesses, retired: Vec::new() }
 }
 
 #[test]

@@ -56,6 +56,7 @@ pub struct Certified<'a> {
     pub word: Word,
     /// One whose tree has the item. Its cosignatures are left to [`Self::require`].
     pub checkpoint: Option<&'a Checkpoint>,
+    pub is_by_retired_key: bool,
     certificate: &'a Certificate,
 }
 
@@ -63,6 +64,8 @@ pub struct Certified<'a> {
 pub enum Uncertified {
     #[error("this network's log did not sign it as it stands")]
     NotTheLogs,
+    #[error("it is signed by a key of the log's that was retired before its date")]
+    Retired,
     #[error("its sender did not sign it as it stands")]
     NotTheSenders,
     #[error("the log's word in it is about another item")]
@@ -136,11 +139,16 @@ impl Certificate {
 
     pub fn check(&self, network: &Network, disowned: Option<&Disowned>) -> Result<Certified<'_>, Uncertified> {
         let statement = &self.statement;
-        let word = match &self.log {
+        let signed_in = |network: &Network| match &self.log {
             LogsWord::Present(signed) => signed.verify(network).map(|word| held_to(statement, word.clone())),
             LogsWord::Released(signed) => signed.verify(network).filter(|_| statement.origin.is_none()),
         };
-        let word = word.ok_or(Uncertified::NotTheLogs)?;
+        let word = signed_in(network).ok_or(Uncertified::NotTheLogs)?;
+        let is_by_retired_key = !network.retired.is_empty() && signed_in(&network.unretired()).is_none();
+        let latest_day = word.given_on.max(word.first_day).max(word.last_day);
+        if is_by_retired_key && signed_in(&network.as_on(latest_day)).is_none() {
+            return Err(Uncertified::Retired);
+        }
         if !statement.is_signed() {
             return Err(Uncertified::NotTheSenders);
         }
@@ -153,7 +161,7 @@ impl Certificate {
         word.circuits.iter().try_for_each(|worst| judge(&word, worst)).map_err(Uncertified::Unproved)?;
         let checkpoint = self.cosigned.as_ref().map(|it| it.check(&word, network).ok_or(Uncertified::NotInCheckpoint));
         let checkpoint = checkpoint.transpose()?;
-        heed_disowned(&word, disowned).map(|()| Certified { word, checkpoint, certificate: self })
+        heed_disowned(&word, disowned).map(|()| Certified { word, checkpoint, is_by_retired_key, certificate: self })
     }
 }
 
@@ -227,6 +235,13 @@ impl fmt::Display for Certified<'_> {
             writeln!(
                 f,
                 "           It is of format {RELEASED_FORMAT}, and covers only the attempts that were on record then"
+            )?;
+        }
+        if self.is_by_retired_key {
+            writeln!(f, "Signed     by a key that has since been retired, and whoever has that could have forged it")?;
+            writeln!(
+                f,
+                "           The editor's next `alibi desk fetch` renews it, if the log still has its receipts"
             )?;
         }
         writeln!(f, "Verdict    {}", describe_facts(self.word.content(), self.word.speed(), attempts))?;

@@ -42,7 +42,9 @@ pub struct Checked {
     pub speeds: BTreeMap<Speed, u64>,
     /// How many of the Proved rest on the rule of releases up to 0.6.0.
     pub by_released_rule: u64,
-    /// The first few of them, each with its stages.
+    /// Whether only a key of the log's that has since been retired vouches for some line.
+    pub is_by_retired_key: bool,
+    /// The first few round trips, each with its stages.
     pub described: Vec<String>,
     pub failed: u64,
     /// The first few lines that fail, by number, and why.
@@ -183,6 +185,7 @@ pub fn verify_with(
         let results: Vec<_> = some.par_chunks(LINES_A_BATCH).flat_map_iter(|some| verify(&verifier, some)).collect();
         for ((number, text), result) in some.drain(..).zip(results) {
             let mut objection = None;
+            checked.is_by_retired_key |= result.as_ref().is_ok_and(|line| line.is_by_retired_key);
             if let Ok(Verified { circuit, record, roots, receipt: Some((claim, verdict)), .. }) = &result {
                 objection =
                     disowned.and_then(|list| list.objection(circuit.context(), record.day, |key| roots.get(key)));

@@ -412,6 +412,7 @@ fn tell_of_keys(changed: Changed) {
     }
     println!("Copy this folder somewhere safe now: older copies of it can no longer give orders.");
     println!("Copy network.toml and signing.key from each node's home to its host, and restart them in turn.");
+    println!("Do that by the end of tomorrow, UTC: the log's retired key vouches for nothing later.");
     if changed == Changed::TakenOver {
         println!(
             "The nodes obey this folder only from then on. Then check `alibi admin members`, and run `alibi admin sign-editors`."

@@ -129,6 +129,15 @@ async fn receipts_outlive_a_change_of_the_logs_key() {
     assert_says(&room.alibi("audit --home editor --export new.jsonl", 0), "4 Proved");
     room.alibi("verify old.jsonl --network editor/network.toml", 0);
     room.alibi("verify new.jsonl --network editor/network.toml", 0);
+
+    let (key, today) = (room.rig.network.log_keys[0], alibi_records::receipts::Day::of(std::time::SystemTime::now()).0);
+    for (last_day, code, words) in [(today, 0, "has since been retired"), (today - 2, 1, "was retired after")] {
+        room.rig.network.retired =
+            vec![alibi_records::Retired { key, last_day: alibi_records::receipts::Day(last_day) }];
+        room.rig.home("editor", &room.editor).unwrap();
+        assert_says(&room.alibi("verify old.jsonl --network editor/network.toml", code), words);
+        assert_says(&room.alibi("audit --home editor", 0), "4 Proved");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -134,7 +134,7 @@ fn a_new_spare_counts_once_it_is_signed_and_opens_the_items_from_before() {
 
 #[test]
 fn items_and_replies_go_after_a_change_of_keys_to_people_who_have_either_file() {
-    let room = Newsroom::start();
+    let mut room = Newsroom::start();
     let before = room.fetched_item("crane");
     room.run_until("desk spare --home edna --out stick", |ran| ran.code == Some(0));
     room.reply(&before, "first");
@@ -147,10 +147,22 @@ fn items_and_replies_go_after_a_change_of_keys_to_people_who_have_either_file() 
 
     room.add_editor("fay", STORY);
     room.run_until("desk hand-over --home stick --story harbour", |ran| ran.code == Some(0));
-    assert_eq!(room.fetch_all("fay"), [before, after]);
+    assert_eq!(room.fetch_all("fay"), [&*before, &after]);
     fs::copy(room.path("alibi-network/network.toml"), room.path("ana/network.toml")).unwrap();
     room.fetched_item("rope");
     assert_eq!(room.replies(), ["first", "second"]);
+
+    // A certificate says that its key is retired, until the log has the new one and a fetch renews it.
+    let verify = format!("verify fay-items/{before}/certificate.json --network fay/network.toml");
+    assert!(room.run(&verify).ok().contains("since been retired"));
+    room.run_until("status", |ran| ran.out.contains("signs with a retired key"));
+    for name in crate::common::LOG_PORTS.map(|port| format!("log-{port}")) {
+        room.network.kill(&name);
+        room.network.start_node(&name);
+    }
+    room.run_until("status", |ran| ran.code == Some(0) && !ran.out.contains("retired"));
+    room.fetch_all("fay");
+    assert!(!room.run(&verify).ok().contains("retired"));
 }
 
 #[test]

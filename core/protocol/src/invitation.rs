@@ -81,6 +81,7 @@ mod tests {
             log_keys: vec![],
             directory: vec![],
             witnesses: None,
+            retired: Vec::new(),
         };
         let invitation = Invitation::new(&key, network, Contacts { snapshot: 300, ..Contacts::default() });
         let text = invitation.to_string();

@@ -233,7 +233,16 @@ mod tests {
     fn only_the_operator_gives_an_editor_a_spare_and_only_the_directory_says_that_it_is_apart() {
         let (name, log_keys, directory, witnesses) = Default::default();
         let (operator_keys, snapshot_keys) = (vec![identity(1).public()], vec![identity(2).public()]);
-        let network = Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory, witnesses };
+        let network = Network {
+            format: 1,
+            name,
+            operator_keys,
+            snapshot_keys,
+            log_keys,
+            directory,
+            witnesses,
+            retired: Vec::new(),
+        };
         let (edna, ana) = (editor(5, "edna", None), identity(3).public());
         let keyring = |spare: &Member| {
             let asker = Member { key: ana, name: "ana".into(), role: Role::Client };
@@ -256,7 +265,16 @@ mod tests {
         for operator_keys in [vec![old.public()], vec![old.public(), new.public()]] {
             let ((name, log_keys, directory, witnesses), snapshot_keys) =
                 (Default::default(), vec![identity(2).public()]);
-            let network = Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory, witnesses };
+            let network = Network {
+                format: 1,
+                name,
+                operator_keys,
+                snapshot_keys,
+                log_keys,
+                directory,
+                witnesses,
+                retired: Vec::new(),
+            };
             let holds = |members: [&Member; 2]| {
                 let (asker, roster) = (
                     Member { key: ana, name: "ana".into(), role: Role::Client },

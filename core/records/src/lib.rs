@@ -27,5 +27,5 @@ pub mod word;
 
 pub use confirmation::Confirmation;
 pub use disowned::Disowned;
-pub use network::{DirectoryReplica, Network};
+pub use network::{DirectoryReplica, Network, Retired};
 pub use scope::Scope;

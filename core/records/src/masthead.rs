@@ -136,6 +136,7 @@ mod tests {
             log_keys: Vec::new(),
             directory: Vec::new(),
             witnesses: None,
+            retired: Vec::new(),
         };
         let editor = |number: u8, stories: Option<&[&str]>, signer| {
             let stories = stories.map(|labels| labels.iter().map(|label| label.to_string()).collect());

@@ -8,6 +8,7 @@ use std::{fs, io, thread};
 use alibi_base::{BadInput, Home, Peer, PublicKey, files};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::receipts::Day;
 use crate::witness::WitnessSet;
 
 const REREAD_EVERY: Duration = Duration::from_secs(3);
@@ -18,7 +19,7 @@ const REREAD_EVERY: Duration = Duration::from_secs(3);
 pub struct Network {
     pub format: u32,
     pub name: String,
-    /// Who may change the roster and the replica groups.
+    /// The operator's keys. Only the last may change the roster and the replica groups.
     pub operator_keys: Vec<PublicKey>,
     /// Every key that has ever signed snapshots, so that old receipts still verify.
     pub snapshot_keys: Vec<PublicKey>,
@@ -29,15 +30,27 @@ pub struct Network {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[serde(serialize_with = "write_in_text", deserialize_with = "read_from_text")]
     pub witnesses: Option<WitnessSet>,
+    /// Those of the log's keys that vouch only for the past. An invitation has none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(serialize_with = "write_in_text", deserialize_with = "read_from_text")]
+    pub retired: Vec<Retired>,
 }
 
-/// The binary encoding names no field and is in every invitation, so it leaves the witnesses out. A reporter calls none.
-fn write_in_text<S: Serializer>(witnesses: &Option<WitnessSet>, to: S) -> Result<S::Ok, S::Error> {
-    if to.is_human_readable() { witnesses.serialize(to) } else { to.serialize_unit() }
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Retired {
+    pub key: PublicKey,
+    /// It vouches for no receipt and no certificate of a later day.
+    pub last_day: Day,
 }
 
-fn read_from_text<'de, D: Deserializer<'de>>(from: D) -> Result<Option<WitnessSet>, D::Error> {
-    if from.is_human_readable() { Option::deserialize(from) } else { <()>::deserialize(from).map(|()| None) }
+/// The binary encoding names no field and is in every invitation, so it leaves out what a reporter does not need.
+fn write_in_text<S: Serializer>(field: &impl Serialize, to: S) -> Result<S::Ok, S::Error> {
+    if to.is_human_readable() { field.serialize(to) } else { to.serialize_unit() }
+}
+
+fn read_from_text<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
+    if from.is_human_readable() { T::deserialize(from) } else { <()>::deserialize(from).map(|()| T::default()) }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +82,23 @@ impl Network {
 
     pub fn of(home: &Home) -> Result<Self, BadInput> {
         Self::read(&home.network_path())
+    }
+
+    /// The last day for which this key of the log's vouches. `None` if it is not retired.
+    pub fn last_day_of(&self, key: &PublicKey) -> Option<Day> {
+        self.retired.iter().find(|it| it.key == *key).map(|it| it.last_day)
+    }
+
+    /// Without the log's retired keys.
+    pub fn unretired(&self) -> Self {
+        let log_keys = self.log_keys.iter().copied().filter(|key| self.last_day_of(key).is_none()).collect();
+        Self { log_keys, ..self.clone() }
+    }
+
+    /// Without those that vouch for nothing of this day.
+    pub fn as_on(&self, day: Day) -> Self {
+        let vouches = |key: &PublicKey| self.last_day_of(key).is_none_or(|last| day <= last);
+        Self { log_keys: self.log_keys.iter().copied().filter(vouches).collect(), ..self.clone() }
     }
 
     pub fn directory_peers(&self) -> Vec<Peer> {

@@ -485,6 +485,7 @@ mod tests {
             log_keys,
             directory,
             witnesses: None,
+            retired: Vec::new(),
         };
         Registrar::new(&network, node, descriptor, &mut StdRng::seed_from_u64(1))
     }

@@ -73,7 +73,16 @@ mod tests {
         let file = |keys: &[&Identity]| {
             let (name, snapshot_keys, log_keys, directory, witnesses) = Default::default();
             let operator_keys = keys.iter().map(|key| key.public()).collect();
-            Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory, witnesses }
+            Network {
+                format: 1,
+                name,
+                operator_keys,
+                snapshot_keys,
+                log_keys,
+                directory,
+                witnesses,
+                retired: Vec::new(),
+            }
         };
         let mut roster = Roster::default();
         [(&second, &third), (&first, &second)]

@@ -25,6 +25,7 @@ fn a_forged_reminder_draws_no_more_bytes_than_it_has() {
         log_keys,
         directory,
         witnesses: None,
+        retired: Vec::new(),
     };
     let mut registrar = Registrar::new(&network, node, descriptor, &mut StdRng::seed_from_u64(1));
     let at = |second| Stamp::default() + Duration::from_secs(second);

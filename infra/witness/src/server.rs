@@ -82,6 +82,7 @@ pub async fn trial(folder: &Path, key: &Identity) -> anyhow::Result<(Server, Net
         log_keys: keys,
         directory: Vec::new(),
         witnesses: Some(WitnessSet::first(key, vec![node.peer()])),
+        retired: Vec::new(),
     };
     std::fs::create_dir_all(folder)?;
     files::write_toml(&home.network_path(), &network)?;

@@ -57,6 +57,7 @@ impl Rig {
             log_keys: vec![key(98).public(), log_key().public(), key(97).public()],
             directory: Vec::new(),
             witnesses: Some(WitnessSet::first(&operator(), peers[..size].into())),
+            retired: Vec::new(),
         };
         let mut rig =
             Self { network, servers: peers.iter().map(|_| None).collect(), peers, folder: TempDir::new().unwrap() };

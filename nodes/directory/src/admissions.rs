@@ -92,7 +92,16 @@ mod tests {
     fn admissions() -> Admissions {
         let (name, operator_keys, log_keys, directory, witnesses) = Default::default();
         let snapshot_keys = [0, 1, 2].map(|number| signer(number).public()).into();
-        Admissions::new(&Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory, witnesses })
+        Admissions::new(&Network {
+            format: 1,
+            name,
+            operator_keys,
+            snapshot_keys,
+            log_keys,
+            directory,
+            witnesses,
+            retired: Vec::new(),
+        })
     }
 
     #[test]

@@ -423,8 +423,16 @@ mod tests {
         let ([ana, directory], begun) = ([1, 2].map(|seed| Identity::from_seed([seed; 32])), Stamp::default());
         let (name, operator_keys, log_keys, replicas, witnesses) = Default::default();
         let (snapshot_keys, hers) = (vec![directory.public()], Admission::issue(&ana.public(), 0, &directory));
-        let network =
-            Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory: replicas, witnesses };
+        let network = Network {
+            format: 1,
+            name,
+            operator_keys,
+            snapshot_keys,
+            log_keys,
+            directory: replicas,
+            witnesses,
+            retired: Vec::new(),
+        };
         let said = |credential, read, age_s| {
             let greeting = alibi_protocol::Hello::new(&ana, credential, &[], u64::MAX);
             assert!(greeting.encode().len() <= alibi_onion::MAX_HELLO_BYTES);

@@ -217,6 +217,7 @@ pub(crate) mod tests {
             log_keys,
             directory,
             witnesses: None,
+            retired: Vec::new(),
         };
         let config = format!("listen = '127.0.0.1:7400'\nposition = {{ lat = 1.0, lon = 2.0 }}\ncapacity = {capacity}");
         Carrier::new(&toml::from_str(&config).unwrap(), identity, &network, Honest, &mut rand::rng())

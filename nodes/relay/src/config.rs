@@ -186,6 +186,7 @@ mod tests {
             log_keys: vec![key],
             directory: vec![alibi_records::DirectoryReplica { key, address, registry: address }],
             witnesses: None,
+            retired: Vec::new(),
         };
         let [network_toml, operator_key] = ["network.toml", "operator.key"].map(|name| folder.path().join(name));
         files::write_toml(&network_toml, &network).unwrap();

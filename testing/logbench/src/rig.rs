@@ -123,6 +123,7 @@ impl Rig {
             log_keys: vec![log_key.public()],
             directory: replicas.iter().zip((1..).step_by(2)).map(listed).collect(),
             witnesses: Some(set),
+            retired: Vec::new(),
         };
         let folder = TempDir::new_in(within)?;
         let node = Node::caller(&operator, network.directory[0].address)?;

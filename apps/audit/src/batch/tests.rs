@@ -34,6 +34,7 @@ fn logged(
         log_keys,
         directory: vec![],
         witnesses: None,
+        retired: Vec::new(),
     };
     let disc = |place: &str| Disc::new(place.parse().unwrap(), 1000);
     let (key, kind) = (

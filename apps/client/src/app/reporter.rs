@@ -344,7 +344,16 @@ mod tests {
     fn a_process_that_runs_on_heeds_a_word_that_was_taken_back() {
         let (folder, identity) = (tempfile::tempdir().unwrap(), Identity::from_seed([1; 32]));
         let (name, operator_keys, snapshot_keys, log_keys, directory, witnesses, contacts) = Default::default();
-        let network = Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory, witnesses };
+        let network = Network {
+            format: 1,
+            name,
+            operator_keys,
+            snapshot_keys,
+            log_keys,
+            directory,
+            witnesses,
+            retired: Vec::new(),
+        };
         let policy = Some(Policy::new(["RU".parse().unwrap()], false));
         let settings = Settings { steady: Some(true), policy, ..Settings::default() };
         let running = Reporter { home: Home::new(folder.path()), identity, network, contacts, settings };
@@ -367,7 +376,16 @@ mod tests {
         {
             let (folder, identity) = (tempfile::tempdir().unwrap(), Identity::from_seed([1; 32]));
             let (name, operator_keys, snapshot_keys, log_keys, directory, witnesses, settings) = Default::default();
-            let network = Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory, witnesses };
+            let network = Network {
+                format: 1,
+                name,
+                operator_keys,
+                snapshot_keys,
+                log_keys,
+                directory,
+                witnesses,
+                retired: Vec::new(),
+            };
             let [old, new] = [(1, "50.9,7.0"), (2, claimed)].map(|(number, place)| {
                 let relay =
                     Peer { key: alibi_base::PublicKey([number; 32]), address: ([10, 0, 0, number], 9000).into() };

@@ -10,10 +10,11 @@ mod waiting;
 mod witnesses;
 
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use alibi_directory::calls::Extract;
 use alibi_records::keyholders::in_words;
+use alibi_records::receipts::Day;
 use bureaus::Instance;
 use futures_util::future::join_all;
 use groups::GroupState;
@@ -115,12 +116,14 @@ impl Session {
             let bureaus = self.instances(&view, &standings).await;
             (bureaus, join_all(shards.into_iter().map(|shard| self.group_state(shard))).await)
         };
-        let ((bureaus, groups), listing) = tokio::join!(saving, self.listing(&view, &standings, headcount));
+        let outdated = self.with_retired_keys(log_groups(&view.roster).into_iter().flat_map(|shard| shard.members));
+        let ((bureaus, groups), listing, outdated) =
+            tokio::join!(saving, self.listing(&view, &standings, headcount), outdated);
         let strays = registers.map(|registers| strays(&registers, &view.roster)).unwrap_or_default();
         let listed = view.roster.log_shards();
         let forgotten = |&shard: &u16| Cause::ShardForgotten.of(format!("log-{shard}"), advice(&strays, shard, listed));
         let closed = self.directory.is_closed().await?.then(|| Cause::DirectoryClosed.of("the directory", CLOSED));
-        let problems =
+        let mut problems: Vec<_> =
             closed.into_iter().chain(strays.keys().map(forgotten)).chain(self.unwitnessed(&groups).await).collect();
         let unsigned = newly_signed(&view.roster, &self.folder.home().identity()?).next().is_some();
         let mut notes = Vec::from_iter(
@@ -132,6 +135,19 @@ impl Session {
                  `alibi desk spare`, or give the story a second editor"
             )
         }));
+        for (replica, last_day) in outdated {
+            let (name, advice) = (
+                format!("the log replica at {}", replica.address),
+                format!(
+                    "it signs with a retired key, which vouches for nothing after {last_day}: copy network.toml and signing.key to \
+                 its host, and restart it"
+                ),
+            );
+            match Day::of(SystemTime::now()) > last_day {
+                true => problems.push(Cause::KeyRetired.of(name, advice)),
+                false => notes.push(format!("{name}: {advice}")),
+            }
+        }
         Ok(Status { problems, notes, groups, bureaus: bureaus?, listing: Some(listing?), ..Status::default() })
     }
 }

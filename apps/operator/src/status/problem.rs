@@ -16,6 +16,7 @@ pub struct Problem {
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
     FolderUnusable,
+    KeyRetired,
     DirectoryUnread,
     DirectoryGoneBack,
     DirectoryClosed,

@@ -20,7 +20,16 @@ fn key(seed: u8) -> Identity {
 fn network() -> Network {
     let (keys, directory) = (vec![key(1).public()], Vec::new());
     let (operator_keys, snapshot_keys) = (keys.clone(), keys.clone());
-    Network { format: 1, name: "test".into(), operator_keys, snapshot_keys, log_keys: keys, directory, witnesses: None }
+    Network {
+        format: 1,
+        name: "test".into(),
+        operator_keys,
+        snapshot_keys,
+        log_keys: keys,
+        directory,
+        witnesses: None,
+        retired: Vec::new(),
+    }
 }
 
 fn listing(files: u64) -> Listing {
@@ -309,4 +318,19 @@ fn the_longest_policy_and_any_number_of_files_and_circuits_fit() {
     let length = certificate.clone().with(footing(word, 2, 15)).to_json().len();
     assert!(length < Certificate::MOST_BYTES, "{length}");
     assert!(!word.circuits.is_empty() && word.circuits.len() as u64 + word.left_out == 256);
+}
+
+#[test]
+fn a_retired_key_vouches_for_no_later_certificate_and_an_earlier_one_says_that_it_is_by_that_key() {
+    let check = |last_day: Option<u16>, change: fn(&mut Word)| {
+        let retired =
+            Vec::from_iter(last_day.map(|day| alibi_records::Retired { key: key(1).public(), last_day: Day(day) }));
+        let certificate = certificate(1, change);
+        certificate.check(&Network { retired, ..network() }, None).map(|it| it.to_string().contains("retired"))
+    };
+    assert_eq!(
+        [None, Some(12), Some(11)].map(|day| check(day, |_| {})),
+        [Ok(false), Ok(true), Err(Uncertified::Retired)]
+    );
+    assert_eq!(check(Some(12), |word| word.last_day = Day(13)), Err(Uncertified::Retired));
 }

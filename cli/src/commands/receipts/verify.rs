@@ -52,6 +52,9 @@ pub struct Verify {
     cosigners_needed: Option<usize>,
 }
 
+const RETIRED: &str = "The log's key that signed this has since been retired, and whoever has it could have forged this. A \
+                       new export has the present key's word.";
+
 pub fn checked_against(time: &str) -> String {
     format!("Checked against the anchors that the operator had disowned by {time}.")
 }
@@ -91,8 +94,9 @@ impl Verify {
         let checked = verify_with(start.chain(rest), trust, later, disowned.as_ref(), cosigners)
             .map_err(|why| files::blame(&self.file, why))?;
 
-        let (out, Checked { proved, unproved, speeds, by_released_rule, described, failed, failures, bundle, as_of }) =
-            (&mut io::stdout().lock(), &checked);
+        let out = &mut io::stdout().lock();
+        let Checked { proved, unproved, speeds, by_released_rule, described, failed, failures, bundle, as_of, .. } =
+            &checked;
         described.iter().try_for_each(|receipt| writeln!(out, "{receipt}"))?;
         if proved + unproved > described.len() as u64 {
             writeln!(out, "and {} more", proved + unproved - described.len() as u64)?;
@@ -108,6 +112,9 @@ impl Verify {
         }
         if *by_released_rule > 0 && bundle.is_none() {
             writeln!(out, "{}.", released_rule(*by_released_rule))?;
+        }
+        if checked.is_by_retired_key {
+            writeln!(out, "{RETIRED}")?;
         }
         if let Some(Sealed { by, editor_on, fingerprint, report }) = bundle {
             writeln!(out, "The bundle is whole, and its fingerprint is {fingerprint}.")?;

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use crate::Network;
+use crate::receipts::Day;
 use alibi_base::{Hash, Identity, PublicKey, Signature};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
@@ -56,6 +57,12 @@ impl Checkpoint {
     /// The tree that one of the network's log keys, past or present, vouches for as this shard's.
     pub fn verify(&self, network: &Network, shard: u16) -> Result<TreeHead, Flaw> {
         self.check(&origin(network, self.log_name(), shard), &network.log_keys).ok_or(Flaw::Checkpoint)
+    }
+
+    /// The last day for which it vouches, if only retired keys have signed it.
+    pub fn last_day(&self, network: &Network) -> Option<Day> {
+        let signers = network.log_keys.iter().filter(|key| self.check(self.origin(), &[**key]).is_some());
+        signers.map(|key| network.last_day_of(key)).collect::<Option<Vec<_>>>()?.into_iter().max()
     }
 
     /// The network's log keys, as a cosigner of this origin must be given them.
@@ -200,8 +207,16 @@ mod tests {
     fn each_epoch_has_an_origin_of_its_own_and_those_of_earlier_releases_keep_theirs() {
         let (key, head) = (Identity::from_seed([1; 32]), TreeHead { size: 7, root: Hash([9; 32]) });
         let (name, log_keys, [operator_keys, snapshot_keys]) = ("a/b".into(), vec![key.public()], Default::default());
-        let network =
-            Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory: Vec::new(), witnesses: None };
+        let network = Network {
+            format: 1,
+            name,
+            operator_keys,
+            snapshot_keys,
+            log_keys,
+            directory: Vec::new(),
+            witnesses: None,
+            retired: Vec::new(),
+        };
         let (released, moved) = (Epoch(1 << 63 | 5), Epoch::after(Epoch::default()));
         let [old, new] = [released, moved].map(|epoch| Checkpoint::sign_in(epoch, &network, 3, &head, &key));
         assert!(old.0.starts_with("alibi/a/b/log/3\n") && old == Checkpoint::sign(&network, 3, &head, &key));

@@ -12,7 +12,7 @@ use serde_json::Value;
 
 use crate::receipts::tree::TreeHead;
 use crate::receipts::{
-    Checkpoint, Circuit, Circuits, Claim, Context, Cosigners, Line, Listing, Logged, NotSaved, Receipt, Record,
+    Checkpoint, Circuit, Circuits, Claim, Context, Cosigners, Day, Line, Listing, Logged, NotSaved, Receipt, Record,
     SNAPSHOT_LOST, check_signatures,
 };
 
@@ -32,6 +32,11 @@ pub enum Flaw {
     Signature,
     #[error("its checkpoint is not signed by one of this network's log keys")]
     Checkpoint,
+    #[error(
+        "its checkpoint is signed by a key that was retired after {0}. If the log still uses that, the operator must restart \
+         its replicas with their new keys; then export it again"
+    )]
+    Retired(Day),
     #[error("its checkpoint has too few cosignatures: there is none by {0}")]
     NotCosigned(String),
     #[error("it is not in the log that its checkpoint describes")]
@@ -50,6 +55,8 @@ pub struct Verified {
     pub circuit: Arc<Circuit>,
     pub record: Record,
     pub checkpoint: Checkpoint,
+    /// Whether only a key that has since been retired has signed that.
+    pub is_by_retired_key: bool,
     /// The line's own claim and verdict, of the record's several. `None` for an opening or a closing.
     pub receipt: Option<(Claim, Verdict)>,
     /// Those of the receipt's anchors that had proved discs.
@@ -61,7 +68,7 @@ pub struct Verifier {
     network: Network,
     cosigners: Cosigners,
     circuits: Circuits,
-    checkpoints: Cache<Checkpoint, TreeHead>,
+    checkpoints: Cache<Checkpoint, (TreeHead, Option<Day>)>,
     heads: Cache<SignedHead, VerifiedHead>,
 }
 
@@ -103,7 +110,7 @@ impl Verifier {
     fn all_but_signature(&self, line: &Line) -> Result<Verified, Flaw> {
         let (context, logged, listing) = line.evidence().unpack()?;
         let circuit = self.circuit(&context)?;
-        self.check_place(&circuit, &logged)?;
+        let is_by_retired_key = self.check_place(&circuit, &logged)?;
         let mut roots = BTreeMap::new();
         let (expected, receipt) = match line {
             Line::Opening(_) | Line::Closing(_) => (Line::of_session(&circuit, &logged).ok_or(Flaw::Malformed)?, None),
@@ -126,23 +133,37 @@ impl Verifier {
         if expected != *line {
             return Err(Flaw::Field(differing_field(&expected, line)));
         }
-        Ok(Verified { circuit, record: logged.record, checkpoint: logged.checkpoint, receipt, roots })
+        Ok(Verified {
+            circuit,
+            record: logged.record,
+            checkpoint: logged.checkpoint,
+            receipt,
+            roots,
+            is_by_retired_key,
+        })
     }
 
-    fn check_place(&self, circuit: &Circuit, logged: &Logged) -> Result<(), Flaw> {
+    /// Returns whether only retired keys vouch for it.
+    fn check_place(&self, circuit: &Circuit, logged: &Logged) -> Result<bool, Flaw> {
         let Logged { record, index, path, checkpoint } = logged;
         if record.run.context != circuit.hash() {
             return Err(Flaw::Signature);
         }
         let verify = || {
             let tree = checkpoint.verify(&self.network, checkpoint.shard().ok_or(Flaw::Checkpoint)?)?;
-            self.cosigners.check(checkpoint).map(|()| tree).map_err(Flaw::NotCosigned)
+            self.cosigners
+                .check(checkpoint)
+                .map(|()| (tree, checkpoint.last_day(&self.network)))
+                .map_err(Flaw::NotCosigned)
         };
-        let tree = self.checkpoints.get_or_insert_with(checkpoint, verify)?;
+        let (tree, last_day) = self.checkpoints.get_or_insert_with(checkpoint, verify)?;
+        if let Some(last_day) = last_day.filter(|last| *last < record.day) {
+            return Err(Flaw::Retired(last_day));
+        }
         if !tree.includes(&[(*index, record.leaf())], path) {
             return Err(Flaw::NotIncluded);
         }
-        record.is_well_formed().then_some(()).ok_or(Flaw::Malformed)
+        record.is_well_formed().then_some(last_day.is_some()).ok_or(Flaw::Malformed)
     }
 
     /// Returns the roots of the proved discs.

@@ -106,6 +106,7 @@ impl Cluster {
             log_keys: vec![table::signer().public()],
             directory: Vec::new(),
             witnesses: Some(set),
+            retired: Vec::new(),
         };
         for witness in first..first + 4 {
             files::write_toml(&self.witness_home(witness).network_path(), &network).unwrap();

@@ -40,7 +40,8 @@ fn registrar(start: u8, second: &str) -> Registrar {
     };
     let ([operator_keys, snapshot_keys, log_keys], name, witnesses) = Default::default();
     let directory = (0..REPLICAS).map(replica).collect();
-    let network = Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory, witnesses };
+    let network =
+        Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory, witnesses, retired: Vec::new() };
     Registrar::new(&network, node(), descriptor, &mut StdRng::seed_from_u64(start.into()))
 }
 

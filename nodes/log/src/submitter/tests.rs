@@ -60,6 +60,7 @@ async fn start(client: PublicKey, shards: &[[Node; 3]], full: Option<u16>) -> (N
         log_keys: Vec::new(),
         directory: vec![DirectoryReplica { key, address, registry: address }],
         witnesses: Some(WitnessSet::first(&Identity::generate(), Vec::new())),
+        retired: Vec::new(),
     };
     let follower = Follower::start(&endpoint, &network);
     follower.ready().await;

@@ -25,5 +25,6 @@ pub fn network(cast: &Cast) -> Network {
         log_keys: keys(LOG_KEY),
         directory: cast.directory.clone().map(replica).collect(),
         witnesses: Some(WitnessSet::first(&cast.shared_key(OPERATOR_KEY), witnesses)),
+        retired: Vec::new(),
     }
 }
