@@ -59,7 +59,9 @@ pub(crate) fn contents_of(folder: &Path, network: &Network) -> Result<Option<Con
     let contents: Contents = files::read_toml(&folder.join(CONTENTS))?;
     check_format(folder, contents.format)?;
     let is_own = network.operator_keys.contains(&contents.operator);
-    is_own.then_some(Some(contents)).ok_or_else(|| files::blame(folder, "is of another network"))
+    is_own.then_some(Some(contents)).ok_or_else(|| {
+        files::blame(folder, "is of another network, or another copy of this folder has changed the keys")
+    })
 }
 
 /// Keeps backups out of a folder while the result lives. It writes nothing there.

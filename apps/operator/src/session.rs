@@ -117,7 +117,7 @@ impl Session {
     pub(crate) fn refusal(&self, why: alibi_directory::Error) -> anyhow::Error {
         match why {
             alibi_directory::Error::Rpc(alibi_rpc::Error::Denied) => {
-                anyhow::Error::new(Denied).context(self.folder.why_denied())
+                anyhow::Error::new(self.folder.why_denied()).context(Denied)
             }
             other => anyhow::Error::new(other).context(UNREAD),
         }

@@ -287,7 +287,9 @@ fn an_item_that_is_written_again_keeps_its_files_and_each_reply_names_its_item()
     };
     names_each(tab);
     tab.shows("#replies > :last-child .answers", "sailed");
+    tab.shows("#items .kept", "alibi desk spare");
     drop(ana);
+    room.run_until("desk spare --home edna --out stick", |ran| ran.code == Some(0));
     room.run_until("outbox --home ana", |ran| !ran.out.contains(&first) && !ran.out.contains(&second));
     names_each(&mut open(&room).tab);
 }

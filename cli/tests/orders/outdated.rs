@@ -63,7 +63,8 @@ fn a_restore_learns_of_a_change_of_keys_from_its_source() {
     network.say(&format!("admin change-keys --only-spares --home {copy}")).ok();
     let listed = alibi_records::Network::of(&Home::new(network.path(copy))).unwrap();
     alibi_base::files::write_toml(&network.home_of(crate::common::WITNESS).join("network.toml"), &listed).unwrap();
-    let restore = format!("admin restore backup --group directory --home {copy}");
+    // The second change was an order too.
+    let restore = format!("admin restore backup --group directory --give-up-lost-orders --home {copy}");
     let told =
         eventually("the witness obeys", || Some(network.say(&restore)).filter(|it| it.code == Some(0)).ok_or(())).out;
     let home = told.lines().find_map(|line| line.strip_prefix("  ")).unwrap();

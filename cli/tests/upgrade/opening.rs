@@ -52,6 +52,7 @@ fn all_that_a_release_stored_opens_whole() {
         assert_eq!(fs::read_dir(network.path("inbox/messages")).unwrap().count(), 4 + network.repeats());
         if network.path("cy").exists() {
             items_and_replies_arrive(&network);
+            a_new_spare_hands_them_over_after_a_change_of_keys(&network);
         }
         the_backup_is_encrypted_as_it_goes_on(&network, &release);
         the_backup_restores(&mut network);
@@ -269,6 +270,26 @@ fn items_and_replies_arrive(network: &Network) {
     });
     run("inbox restore --folder new-inbox --from inbox-backup").ok();
     assert!(fs::read_dir(network.path("new-inbox/files")).unwrap().count() > 0);
+}
+
+/// The backup is then restored by a key that it does not know.
+fn a_new_spare_hands_them_over_after_a_change_of_keys(network: &Network) {
+    let run = |line: &str| {
+        let words = Vec::from_iter(line.split(' '));
+        eventually(line, || match network.run(&words) {
+            ran if ran.code == Some(0) => Ok(ran.out),
+            other => Err(other),
+        })
+    };
+    let kept = || run("outbox --home cy").matches("only one key").count();
+    assert_eq!(kept(), 2);
+    run(run("desk spare --home edna --out stick").lines().find_map(|line| line.strip_prefix("  alibi ")).unwrap());
+    run("desk fetch --home edna --out items");
+    assert_eq!(kept(), 0);
+    run("admin change-keys");
+    run("admin add-editor fay --story sealed --out fay");
+    assert!(run("desk hand-over --home stick --story sealed").ends_with(": 3\n"));
+    assert_eq!(run("desk fetch --home fay --out fays").lines().count(), 3);
 }
 
 fn the_backup_is_encrypted_as_it_goes_on(network: &Network, release: &str) {

@@ -15,8 +15,12 @@ impl Call for ListedKeys {
 }
 
 impl ListedKeys {
-    pub fn serve(node: &Node, network: &Network) {
+    /// To any key of the operator's that the file lists, and to one that `is_later`.
+    pub fn serve(node: &Node, network: &Network, is_later: impl Fn(&PublicKey) -> bool + Send + Sync + 'static) {
         let (operators, keys) = (network.operator_keys.clone(), network.log_keys.clone());
-        node.serve(move |key| operators.contains(key), move |_, ListedKeys| std::future::ready(keys.clone()));
+        node.serve(
+            move |key| operators.contains(key) || is_later(key),
+            move |_, ListedKeys| std::future::ready(keys.clone()),
+        );
     }
 }

@@ -84,7 +84,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         let writer = Writer::new(witnesses.clone(), group, &signer);
         let options = Options { data: home.data(), members, operator, group, witnesses: witnesses.clone(), signer };
         let replica = Replica::<State>::start(&node, options, ()).await?;
-        ListedKeys::serve(&node, &network);
+        ListedKeys::serve(&node, &network, |_| false);
         let bureaus = Keeper::new(&replica, witnesses, writer);
         bureaus.serve(&node);
         let group = Group::new(&node, &network.directory_peers());

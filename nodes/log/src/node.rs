@@ -186,14 +186,14 @@ fn answer_early(home: &Home, operator: PublicKey) -> Option<(Peer, Node)> {
     let (disk, key) = (alibi_replica::examine(&home.data()).ok()?, home.identity().ok()?.public());
     let own = *disk.members.iter().find(|peer| peer.key == key)?;
     let node = bind(home, own).ok()?;
-    ListedKeys::serve(&node, &Network::of(home).ok()?);
+    ListedKeys::serve(&node, &Network::of(home).ok()?, |_| false);
     alibi_replica::answer_while_waiting(&node, disk, operator);
     Some((own, node))
 }
 
 fn serve(node: &Node, log: Arc<Reading>, cosigning: Arc<Cosigning>, intake: Intake) {
     let endpoint = || with_role(&log.directory, |role| matches!(role, Role::Endpoint { .. }));
-    ListedKeys::serve(node, &log.network);
+    ListedKeys::serve(node, &log.network, log.is_operator());
     let operator = log.is_operator();
 
     let it = intake.clone();

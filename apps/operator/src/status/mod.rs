@@ -69,7 +69,7 @@ impl Session {
             let problem = if why.is::<GoneBack>() {
                 Cause::DirectoryGoneBack.of("the directory", why)
             } else if why.is::<Denied>() {
-                Cause::FolderUnusable.of("the operator's folder", why)
+                Cause::FolderUnusable.of("the operator's folder", format!("{why:#}"))
             } else {
                 Cause::DirectoryUnread
                     .of("the directory", "it cannot be read, so no bureau, relay or planner can be found")

@@ -1,0 +1,27 @@
+# Backups in age
+
+## The problem
+
+Release 0.8.0 encrypted a shard's backup sector by sector with AES-CBC. Reading it showed four faults: only CRCs guarded the files, a manifest with no seal passed, every log key ever listed opened each new backup, and the directory's copy was in the clear.
+A fifth turned up while writing this: a restore replayed any `wal/` that somebody had put in a backup.
+
+## The form
+
+| Option | Why not |
+|---|---|
+| One age file for each of the machine's files | A file that grows, or has one bad block, is written again whole. |
+| **One for each chunk of 1 MiB, which is what a copy fetches** | Chosen. It was not timed. It takes two syncs for a chunk where there was one. |
+
+age does not authenticate a sender. A signature would have needed the network's keys wherever a backup is opened. But whoever does not know a recipient cannot write to it, so each recipient is worked out from a secret.
+For a part that includes its file and number, so parts cannot be swapped either.
+
+Sealing the old key to new holders would have left it with the retired ones. So a change of holders takes a new key, and fetches everything again.
+
+The log's key in use stays a holder, although a former operator has it until the second change. Without it, a backup would be lost with the one folder that changed the keys.
+
+## Older backups
+
+They must still restore, and so must a replica's own folder, and nobody can vouch for either. A forger would simply make his look like one. A flag for those would have broken the documented restore.
+So the folder notes each place where it has sealed a backup, and refuses anything less there. Elsewhere the restore says that the backup is unchecked.
+
+A backup's `archive` is still the stores' own objects, under a key that never changes.
