@@ -4,6 +4,7 @@
 //! another has left, and whatever a restore took from one of them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use alibi_base::{BadInput, PublicKey};
@@ -65,23 +66,28 @@ impl Retention<'_> {
             let news = copy.entries().filter(|entry| !ledger.has(entry.id));
             all.add(news.filter(|entry| entry.is_signed(&folder.network.operator_keys)).cloned());
         }
+        let operator = folder.home().identity()?;
         let unconverted = (0..self.shards.len()).filter(|shard| !all.has_converted(*shard as u16));
         let legacies = try_join_all(unconverted.map(|shard| self.call(shard, &GetLegacy))).await?;
         if !legacies.is_empty() {
-            let (finished, operator) = (folder.finished_prunes()?, folder.home().identity()?);
+            let finished = folder.finished_prunes()?;
             all = all.joined(&orders.released.convert(&legacies, &finished, Day::of(SystemTime::now()), &operator));
         }
+        // The directory and the shards take an entry only under her present key.
+        let sign_again = |entries: Vec<Arc<Entry>>| {
+            Vec::from_iter(entries.iter().map(|it| Entry::sign(it.id, it.body.clone(), &operator)))
+        };
         let news = all.batches_beyond(&ledger);
         if !news.is_empty() {
             for entries in news {
                 let refused = "the directory refuses entries of the ledger: its network.toml lacks an operator key";
-                ensure!(directory.merge(entries).await.context(UNSURE)?, refused);
+                ensure!(directory.merge(sign_again(entries)).await.context(UNSURE)?, refused);
             }
             ledger = self.session.extract().await?.retention;
         }
         for (shard, state) in states.iter().enumerate() {
             for entries in ledger.batches_beyond(&state.ledger) {
-                self.call(shard, &Retain::Learn(entries)).await?;
+                self.call(shard, &Retain::Learn(sign_again(entries))).await?;
             }
         }
         Ok((states, ledger))

@@ -160,6 +160,7 @@ fn no_node_obeys_a_retired_key_and_all_obey_the_new_one_before_they_have_the_new
     eventually("it is healthy", || {
         Some(network.say(&format!("status --home {copy}"))).filter(|it| it.code == Some(0)).ok_or(())
     });
+    network.say(&format!("retention hold case --story harbour --unseen --home {copy}")).ok();
     network.say(&format!("admin backup backup --home {copy}")).ok();
     network.say("status").fails(1, OUTDATED);
     Runtime::new().unwrap().block_on(async {

@@ -131,6 +131,11 @@ impl Role {
         matches!(self, Self::Banned | Self::Disowned { .. } | Self::Operator { .. })
     }
 
+    /// Whether every node is told of it.
+    pub fn is_public(&self) -> bool {
+        self.is_node() || matches!(self, Self::Operator { .. })
+    }
+
     /// Whether it is the role of one of the cooperative's processes, rather than of a person.
     pub fn is_node(&self) -> bool {
         matches!(self, Self::Landmark { .. } | Self::Endpoint { .. } | Self::Planner { .. } | Self::Log { .. })

@@ -165,6 +165,17 @@ impl Follower {
         drop(self.0.read.subscribe().wait_for(Option::is_some).await);
     }
 
+    /// The last of the operator's keys in this file, or one that has succeeded it.
+    pub fn operator(&self, network: &Network) -> Option<PublicKey> {
+        Some(self.view().roster.operator_after(*network.operator_keys.last()?))
+    }
+
+    /// For the calls that only she may make.
+    pub fn is_operator(&self, network: &Network) -> impl Fn(&PublicKey) -> bool + Clone + use<> {
+        let (directory, network) = (self.clone(), Arc::new(network.clone()));
+        move |key| directory.operator(&network) == Some(*key)
+    }
+
     pub fn subscribe(&self) -> broadcast::Receiver<Update> {
         self.0.updates.subscribe()
     }

@@ -84,7 +84,7 @@ impl View {
     /// A copy for a follower that has no business knowing who the editors are.
     pub(crate) fn without_people(&self) -> Self {
         let mut roster = Roster::default();
-        self.roster.nodes().cloned().for_each(|node| roster.insert(node));
+        self.roster.members().filter(|it| it.role.is_public()).cloned().for_each(|it| roster.insert(it));
         Self { roster: Arc::new(roster), ..self.clone() }
     }
 }
@@ -99,7 +99,7 @@ impl Event {
     pub(crate) fn without_people(&self) -> Self {
         match self {
             Self::Roster { enrolled, removed, amendment } => Self::Roster {
-                enrolled: enrolled.iter().filter(|member| member.role.is_node()).cloned().collect(),
+                enrolled: enrolled.iter().filter(|member| member.role.is_public()).cloned().collect(),
                 removed: removed.clone(),
                 amendment: amendment.clone(),
             },

@@ -45,7 +45,7 @@ async fn retain(log: Arc<Reading>, order: Retain) -> Reply<Retained> {
         Retain::Look => {}
         Retain::Learn(entries) => {
             let mut ledger = Ledger::default();
-            ledger.add(entries.into_iter().filter(|entry| entry.is_signed(&log.network.operator_keys)));
+            ledger.add(entries.into_iter().filter(|entry| entry.is_signed(log.operator().as_slice())));
             log.learn(&ledger).await?
         }
         Retain::Delete => {

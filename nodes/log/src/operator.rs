@@ -9,13 +9,12 @@ use crate::reading::Reading;
 
 impl Reading {
     pub fn operator(&self) -> Option<PublicKey> {
-        Some(self.directory.view().roster.operator_after(*self.network.operator_keys.last()?))
+        self.directory.operator(&self.network)
     }
 
     /// For the calls that only she may make.
-    pub fn is_operator(self: &Arc<Self>) -> impl Fn(&PublicKey) -> bool + Clone + use<> {
-        let log = self.clone();
-        move |key| log.operator() == Some(*key)
+    pub fn is_operator(&self) -> impl Fn(&PublicKey) -> bool + Clone + use<> {
+        self.directory.is_operator(&self.network)
     }
 
     pub async fn follow_operator(self: Arc<Self>) {

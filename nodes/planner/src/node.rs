@@ -46,25 +46,19 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         let (node, roster) = (Node::bind_for(&identity, address, CALLS_PER_LANDMARK)?, directory.clone());
         node.allow_many_calls(move |key| !matches!(roster.view().roster.role(key), Some(Role::Landmark { .. })));
         planner.serve(&node, &directory);
-        let (operators, follower) = (network.operator_keys.clone(), directory.clone());
-        node.serve(
-            move |key| operators.contains(key),
-            move |_, ReadsDirectory| std::future::ready(follower.is_fresher_than(CUT_OFF_AFTER)),
-        );
-        let (operators, desk) = (network.operator_keys.clone(), planner.0.clone());
-        node.serve(
-            move |key| operators.contains(key),
-            move |_, GetAlarms| {
-                let desk = desk.clone();
-                async {
-                    tokio::task::spawn_blocking(move || desk.change(|map| map.alarms()))
-                        .await
-                        .expect("it does not panic")
-                }
-            },
-        );
-        let (operators, desk) = (network.operator_keys.clone(), planner.0.clone());
-        node.serve(move |key| operators.contains(key), move |_, GetGains(sites)| desk.clone().gains(sites));
+        let (is_operator, follower) = (directory.is_operator(&network), directory.clone());
+        node.serve(is_operator.clone(), move |_, ReadsDirectory| {
+            std::future::ready(follower.is_fresher_than(CUT_OFF_AFTER))
+        });
+        let desk = planner.0.clone();
+        node.serve(is_operator.clone(), move |_, GetAlarms| {
+            let desk = desk.clone();
+            async {
+                tokio::task::spawn_blocking(move || desk.change(|map| map.alarms())).await.expect("it does not panic")
+            }
+        });
+        let desk = planner.0.clone();
+        node.serve(is_operator, move |_, GetGains(sites)| desk.clone().gains(sites));
         tracing::info!(%address, "planning");
 
         // This loop runs on the main thread, which serves no calls, so it may wait for the map.

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use alibi_base::Identity;
+use alibi_directory::retention::{Body, Entry};
 use alibi_log::released::Hold;
 use alibi_log::{Plan, Restoring};
 use alibi_records::receipts::Day;
@@ -38,8 +39,11 @@ impl Folder {
             released: (&orders.released, &self.unconverted_prunes(shard)?),
         };
         let plan = restoring.plan()?;
-        let signed =
-            plan.ledger.entries().filter(|it| !orders.ledger.has(it.id) && it.is_signed(&self.network.operator_keys));
+        // A folder has all that its retired keys signed, so any other entry of theirs is forged, or else harmless.
+        let keys = &self.network.operator_keys;
+        let signers_of =
+            |entry: &Entry| if let Body::Hold { .. } = entry.body { keys } else { &keys[keys.len() - 1..] };
+        let signed = plan.ledger.entries().filter(|it| !orders.ledger.has(it.id) && it.is_signed(signers_of(it)));
         self.record(|orders| orders.ledger.add(signed.cloned()))?;
         if plan.ledger.holds().any(|(id, name, _)| name == Hold::STAND_IN && !orders.ledger.has(id)) {
             tell(format!(
