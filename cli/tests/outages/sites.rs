@@ -53,4 +53,7 @@ fn status_says_what_each_group_waits_for_and_its_commands_bring_them_back() {
         assert!(told.contains("now has 3 replicas"), "{told}");
     }
     network.await_status("All is well");
+    // The third's disk may have been an old one.
+    network.add_editor("eve");
+    network.run(&["audit", "--home", "eve"]).fails(1, "may have lost receipts");
 }

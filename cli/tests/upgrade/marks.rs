@@ -59,7 +59,8 @@ fn released_network(restores: bool) -> Network {
     network.join("ana");
     network.run(&["admin", "backup", "backup"]).ok();
     for _ in 0..MESSAGES {
-        eventually("a message is stored", || network.send("ana", "harbour", "news").out.find("Stored as ").ok_or(()));
+        let send = || network.run(&["send", "news", "--home", "ana"]);
+        eventually("a message is stored", || send().out.find("Stored as ").ok_or(()));
     }
     network.kill(ENDPOINT);
     lost(&network).ok();
