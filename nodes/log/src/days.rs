@@ -16,7 +16,7 @@ const MOST_SPANS: usize = 96;
 const EXACT_DAYS: usize = 64;
 
 /// A tree's size and the start of its root, which is enough to tell an accident by.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Print {
     pub size: u64,
     root: [u8; 8],

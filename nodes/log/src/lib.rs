@@ -33,6 +33,7 @@ mod seat;
 mod shards;
 mod status;
 mod store;
+mod stretches;
 mod submitter;
 mod upkeep;
 

@@ -7,7 +7,7 @@ use alibi_base::{BadInput, Home, Peer, PublicKey};
 use alibi_directory::{Follower, ListedKeys};
 use alibi_records::Network;
 use alibi_records::roster::Role;
-use alibi_replica::{GroupName, Options, Replica, Unavailable, Witnesses, runtime};
+use alibi_replica::{GroupName, Options, Replica, Unavailable, Witnesses, Writer, runtime};
 use alibi_rpc::{Call, Node};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
@@ -149,6 +149,9 @@ impl Server {
         tasks.spawn(cosigning.clone().keep_offering(log.clone()));
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
         tasks.spawn(log.clone().settle_doubts());
+        tasks.spawn(log.clone().note_days(Writer::new(witnesses.clone(), group, &log.signing_key)));
+        let named = witnesses.clone();
+        serve_through(true, &node, &log, move |log, _, _, days: Losses| log.losses(named.clone(), days));
         let census = Census::new(node.clone(), home.clone(), directory.clone(), witnesses.clone());
         serve_readers(&node, &log, move |log, reader, role, call: Vouch| census.clone().vouch(log, reader, role, call));
         let [gate, inquirer] =
@@ -207,7 +210,6 @@ fn serve(node: &Node, log: Arc<Reading>, cosigning: Arc<Cosigning>, intake: Inta
     serve_through(true, node, &log, move |log, _, role, Latest| cosigning.clone().latest(log, role));
     serve_through(true, node, &log, |log, _, _, call: Consistency| log.consistency(call));
     serve_readers::<AskScope, _>(node, &log, Reading::scope);
-    serve_through(true, node, &log, |log, _, _, days: Losses| log.losses(days));
     serve_readers::<Read, _>(node, &log, Reading::read);
     serve_readers(node, &log, crate::deliveries::read);
     serve_readers(node, &log, crate::activity::read);

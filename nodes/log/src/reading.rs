@@ -11,13 +11,12 @@ use alibi_records::Network;
 use alibi_records::receipts::tree::{Nodes, TreeHead};
 use alibi_records::receipts::{Checkpoint, Day, Permit};
 use alibi_records::roster::Role;
-use alibi_replica::{Phase, Replica, Unavailable};
+use alibi_replica::{Phase, Replica, Unavailable, Witnesses};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::calendar::Calendar;
 use crate::calls::{AskScope, Consistency, Losses, Page, Read, Refusal, Reply};
-use crate::days::Span;
 use crate::head::Bookmark;
 use crate::keeping::Deleting;
 use crate::machine::Log;
@@ -96,13 +95,17 @@ impl Reading {
         Ok(Ok(Checkpoint::sign_in(epoch, &self.network, self.shard, &tree, &self.signing_key)))
     }
 
-    pub async fn losses(self: Arc<Self>, Losses { from, to }: Losses) -> Reply<(Vec<Loss>, BTreeSet<String>)> {
+    pub async fn losses(
+        self: Arc<Self>,
+        witnesses: Witnesses,
+        Losses { from, to }: Losses,
+    ) -> Reply<(Vec<Loss>, BTreeSet<String>)> {
         self.in_service()?;
         let days = Filter { from, to, ..Filter::default() };
         // Hosts that were replaced hear from no endpoint. While they wait for one, their witnesses are told so.
         let (answers, mut unheard) = self.directory.canvass(self.shard).await;
-        let (mut losses, size) =
-            self.replica.read_witnessed(|log| (Vec::from_iter(log.losses()), log.tree().size)).await?;
+        let ((mut losses, mut spans), size) =
+            self.replica.read_witnessed(|log| (log.recorded_losses(), log.tree().size)).await?;
         let (mut bookmarks, former) = (self.doubts(), self.former().await?);
         bookmarks.extend(former.bookmarks.into_iter().map(|(_, bookmark)| bookmark));
         let has_served = |last_day: &Option<Day>| last_day.is_none_or(|last| from <= Some(last));
@@ -112,8 +115,10 @@ impl Reading {
         }
         bookmarks.retain(|bookmark| bookmark.head.spans.iter().any(|span| span.days().touches(&days)));
         for bookmark in bookmarks {
-            losses.extend(self.lacking(&bookmark, Some(answering::ARCHIVE_TIME)).await?.iter().map(Span::days));
+            spans.extend(self.lacking(&bookmark, Some(answering::ARCHIVE_TIME)).await?);
         }
+        spans.retain(|span| span.days().touches(&days));
+        losses.extend(self.days_of(&witnesses, spans, size).await);
         let marks = self.directory.released_marks(self.shard).await.or(Err(Unavailable::CatchingUp))?;
         for mark in marks {
             let Ok(mark) = alibi_base::codec::decode::<ReleasedMark>(&mark) else { continue };

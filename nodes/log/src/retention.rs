@@ -17,7 +17,7 @@ pub struct Pruned {
     pub leaves: Range<u64>,
     /// The day of its receipts.
     pub day: Day,
-    /// It is 0 while the segment is kept for some that are held.
+    /// It is 0 if it is not known, as while the segment is kept for some that are held.
     pub receipts: u64,
     pub ordered_by: PublicKey,
     pub ordered_on: Day,
@@ -31,6 +31,13 @@ pub struct SignedPruned {
 }
 
 impl Pruned {
+    /// One for this and a later segment, if they are of one day and one order.
+    pub(crate) fn joined(&self, next: &Self) -> Option<Self> {
+        let receipts = if self.receipts.min(next.receipts) > 0 { self.receipts + next.receipts } else { 0 };
+        let is_alike = (self.day, self.ordered_by, self.ordered_on) == (next.day, next.ordered_by, next.ordered_on);
+        is_alike.then(|| Self { leaves: self.leaves.start..next.leaves.end, receipts, ..self.clone() })
+    }
+
     pub(crate) fn sign(self, log_key: &Identity) -> SignedPruned {
         SignedPruned { signature: log_key.sign(PURPOSE, &codec::encode(&self)), pruned: self }
     }

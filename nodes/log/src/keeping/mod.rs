@@ -15,9 +15,7 @@ pub use adopting::{Strays, bring};
 use alibi_replica::{Phase, Unavailable};
 pub use deleting::Deleting;
 pub use following::keep_to_ledger;
-#[cfg(test)]
-pub use resuming::has;
-pub use resuming::resume;
+pub use resuming::{has, resume};
 use tokio::runtime::Handle;
 
 use crate::machine::{Command, Log, Outcome};

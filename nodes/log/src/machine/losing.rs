@@ -99,6 +99,11 @@ impl Log {
         self.state.has_gone_back
     }
 
+    /// Its [losses](Self::losses) in two parts: the days of restores, and the spans that it lacks.
+    pub fn recorded_losses(&self) -> (Vec<Loss>, Vec<Span>) {
+        (self.state.losses.clone(), self.state.missing.0.clone())
+    }
+
     /// All the days of which it lacks records, or may.
     pub fn losses(&self) -> impl Iterator<Item = Loss> {
         self.state.losses.iter().copied().chain(self.state.missing.0.iter().map(Span::days))

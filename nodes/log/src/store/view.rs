@@ -113,6 +113,18 @@ impl View {
         segment.pruned.is_some() || self.cover(segment).is_some_and(|cover| cover.is_total())
     }
 
+    /// The record of a prune that may have taken something of the filter's from it.
+    fn pruning(&self, segment: &Segment, filter: &Filter) -> Option<Pruned> {
+        match self.cover(segment).filter(|cover| segment.pruned.is_none() && !cover.keeps_all_of(filter)) {
+            Some(cover) => {
+                // Nobody has counted those that a hold has kept.
+                let receipts = if cover.is_total() { segment.receipts } else { 0 };
+                Segment { pruned: Some(cover.ordered.into()), receipts, ..segment.clone() }.pruning(self.ledger.1)
+            }
+            None => segment.pruning(self.ledger.1),
+        }
+    }
+
     fn fetch_ahead(&self, in_hand: &Segment, filter: &Filter) {
         let is_away = |segment: &Segment| self.files.is_away(&segment.runs_file());
         if is_away(in_hand) {
@@ -127,7 +139,7 @@ impl View {
         self.segments.get(self.segments.partition_point(|segment| segment.end() <= leaf)).ok_or(ReadError::OutOfRange)
     }
 
-    /// The next page in the tree of `size` leaves, with the record of a prune if that may have taken some of its segment.
+    /// The next page in the tree of `size` leaves, with the record of a prune if that may have taken some of what it passes.
     pub fn page(
         &mut self,
         filter: &Filter,
@@ -137,26 +149,26 @@ impl View {
         if !cursor.leaf.is_multiple_of(TILE_LEAVES) {
             return Err(ReadError::OutOfRange);
         }
-        let (mut searched, mut namesakes) = (0, BTreeSet::new());
+        let (mut searched, mut namesakes, mut pruned) = (0, BTreeSet::new(), None::<Pruned>);
         while cursor.leaf < size && searched < PAGE_SEGMENTS {
             let segment = self.segment_of(cursor.leaf)?;
             cursor.leaf = cursor.leaf.max(segment.leaves.start);
             if filter.takes_day(segment.day) && !self.spared.had_none(segment, filter) {
-                searched += 1;
-                let next = Cursor { leaf: segment.end(), contexts_from: 0 };
-                let pruned = match self.cover(segment).filter(|cover| !cover.keeps_all_of(filter)) {
-                    Some(cover) if segment.pruned.is_none() => {
-                        // Nobody has counted those that a hold has kept.
-                        let receipts = if cover.is_total() { segment.receipts } else { 0 };
-                        Segment { pruned: Some(cover.ordered.into()), receipts, ..segment.clone() }
-                            .pruning(self.ledger.1)
+                // One record does for a day's segments, so that a pruned day costs an audit one call.
+                if let Some(next) = self
+                    .pruning(segment, filter)
+                    .filter(|_| cursor.leaf == segment.leaves.start || self.is_gone(segment))
+                {
+                    match pruned.as_ref().map_or(Some(next.clone()), |earlier| earlier.joined(&next)) {
+                        Some(both) => pruned = Some(both),
+                        None => break,
                     }
-                    _ => segment.pruning(self.ledger.1),
-                };
-                if self.is_gone(segment) {
-                    return Ok((Page { next, namesakes, ..Page::default() }, pruned));
                 }
-                let pruned = pruned.filter(|_| cursor.leaf == segment.leaves.start);
+                if self.is_gone(segment) {
+                    cursor = Cursor { leaf: segment.end(), contexts_from: 0 };
+                    continue;
+                }
+                searched += 1;
                 if cursor.leaf == segment.leaves.start {
                     self.fetch_ahead(segment, filter);
                     namesakes.extend(self.search(segment)?.namesakes(filter, &self.given)?);
@@ -173,13 +185,10 @@ impl View {
                     }
                     return Ok((Page { namesakes, ..page }, pruned));
                 }
-                if pruned.is_some() {
-                    return Ok((Page { next, namesakes, ..Page::default() }, pruned));
-                }
             }
             cursor = Cursor { leaf: segment.end(), contexts_from: 0 };
         }
-        Ok((Page { next: cursor, namesakes, ..Page::default() }, None))
+        Ok((Page { next: cursor, namesakes, ..Page::default() }, pruned))
     }
 
     /// Hands over the records of these sessions in the segment that has this leaf. It uses no thread but its caller's.

@@ -348,3 +348,17 @@ fn what_can_be_read_is_what_was_saved_and_not_pruned_whatever_is_lost_and_found(
         assert!(world.kept().is_empty() && world.stored().is_empty(), "seed {seed}");
     }
 }
+
+#[test]
+fn a_pruned_day_costs_a_reader_one_page_however_many_segments_it_had() {
+    let mut world = World::new();
+    for day in [1, 1, 1, 2] {
+        world.save(day, &[1]);
+        world.seal();
+    }
+    world.prune(3, 3);
+    let (mut view, size) = (world.view().unwrap(), world.log.borrow().tree().size);
+    let (page, pruned) = view.page(&story(1), size, Cursor::default()).unwrap();
+    assert_eq!(pruned.map(|it| (it.day, it.receipts)), Some((Day(1), 3)));
+    assert_eq!(view.page(&story(1), size, page.next).unwrap().1.map(|it| it.day), Some(Day(2)));
+}

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::keeping::has;
+use crate::stretches::{Stretch, by_end, finished, narrowed};
 
 /// A shard, with the commands from which a copy of any earlier moment can be made.
 struct Shard {
@@ -125,14 +126,22 @@ async fn a_head_stays_small_and_is_exact_for_its_last_days() {
     assert_eq!(shard.log.view(Arc::default()).root(0..whole.size).unwrap(), whole.root);
 }
 
+/// The days that fail once the witnesses' notes of that shard have been read.
+fn failing_by_notes(old: &Shard, lost: &Shard, notes: impl Fn(&Stretch) -> bool) -> Vec<u16> {
+    let stretches = finished(&mut lost.log.view(Arc::default()), 0).unwrap().into_iter().filter(notes);
+    let (stretches, (mut losses, spans)) = (by_end(stretches), old.log.recorded_losses());
+    losses.extend(spans.iter().flat_map(|span| narrowed(span, &stretches, &mut old.log.view(Arc::default()))));
+    Loss::joined(losses).iter().flat_map(|loss| loss.from.unwrap().0..=loss.to.0).collect()
+}
+
 #[tokio::test]
-#[should_panic(expected = "a known issue")]
-async fn known_issue_a_shard_that_goes_back_more_than_64_days_fails_no_sound_day() {
+async fn a_shard_that_goes_back_more_than_64_days_fails_no_sound_day() {
     let shard = Shard::with_days(1..=200).await;
     for kept in [130, 100, 99] {
         let mut old = shard.after(kept).await;
         old.restore(&shard, 200);
-        assert_eq!(old.failing().first(), Some(&(kept as u16)), "a known issue");
+        assert_eq!(failing_by_notes(&old, &shard, |_| true), Vec::from_iter(kept as u16..=200));
+        assert_eq!(failing_by_notes(&old, &shard, |_| false), old.failing(), "new witnesses have no notes");
     }
 }
 
@@ -141,6 +150,7 @@ async fn a_copy_that_is_over_64_days_old_fails_an_earlier_day_that_was_filed_und
     let shard = Shard::with_days((1..=97).chain(96..=200)).await;
     let mut old = shard.after(97).await;
     old.restore(&shard, 200);
+    assert_eq!(failing_by_notes(&old, &shard, |_| true), Vec::from_iter(96..=200));
     assert_eq!(old.failing(), Vec::from_iter(96..=200));
 }
 
