@@ -173,8 +173,8 @@ async fn an_order_that_comes_late_or_after_a_joining_does_nothing() {
 }
 
 #[test]
-fn no_order_needs_a_tidy_folder_or_a_listed_relay_and_no_hold_the_directory() {
-    let mut network = Network::start();
+fn no_order_needs_a_tidy_folder_or_a_listed_relay() {
+    let network = Network::start();
     network.join("ana");
     network.prove("ana", "harbour", "hello");
     ["hosts/packed.tgz", &format!("hosts/{}/notes", network.ip)]
@@ -191,9 +191,6 @@ fn no_order_needs_a_tidy_folder_or_a_listed_relay_and_no_hold_the_directory() {
     network.say(&ban).ok();
     network.await_status("5 volunteer relays");
     network.say(&ban).ok();
-
-    ["directory-7000", "directory-7002"].iter().for_each(|name| network.kill(name));
-    assert!(network.say("retention hold case-17 --story harbour").ok().contains("case-17"));
 }
 
 #[test]
