@@ -245,7 +245,7 @@ fn receipts_outlive_new_keys_a_rolling_restart_and_a_restore() {
     network.prove("reporter", "harbour", "third");
     let audit = network.run(&["audit", "--home", "editor", "--story", "harbour"]);
     assert!(audit.out.contains("3 Proved") && !audit.out.contains("rewritten"), "{audit:?}");
-    audit.fails(1, "may have lost receipts");
+    audit.ok();
 }
 
 #[test]
