@@ -148,7 +148,7 @@ async fn each_key_may_do_its_own_job_and_no_other() {
     let replica = room.rig.log_peer(0, 0).unwrap();
     for (key, may) in [
         (&stranger, [false, false, false, false]),
-        (&room.endpoint.0, [true, false, false, false]),
+        (&room.endpoint.0, [true, true, false, false]),
         (&desk, [false, true, true, false]),
         (&ada.identity, [false, true, true, false]),
         (&room.rig.operator, [false, false, false, true]),
