@@ -27,6 +27,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Telling an offline check of a disowning](disowning-offline.md)
 - [Faults that no node can mend](what-no-node-can-mend.md)
 - [Faults that were seen once](faults-seen-once.md)
+- [Four leads from reading the code against the kernel and its libraries](leads-in-clocks-and-keys.md)
 
 ## The directory
 
@@ -50,6 +51,10 @@ An entry describes the code as it was then, and later entries replace some earli
 - [A lone witness hands on its gaps](a-lone-witness-hands-on-its-gaps.md)
 - [What the witnesses cannot do](limits-of-the-witnesses.md)
 - [What is left of restores, backups and the archive](restores-and-archive-limits.md)
+- [A slow leader cost more than a dead one](a-slow-leader.md)
+- [Telling an idle group from a dead one, and what a shard owns up to](an-idle-groups-pulse.md)
+- [One set at the witnesses, in place of lists in heads](the-witnesses-set.md)
+- [Backups in age](sealed-backups.md)
 
 ## The log, the archive and audits
 
@@ -66,6 +71,8 @@ An entry describes the code as it was then, and later entries replace some earli
 - [What an audit may call passed](audits.md)
 - [Outside cosigners](cosigners.md)
 - [Known issues of audits and alerts that have no fix, or are no bug](what-receipts-cannot-tell.md)
+- [One ledger decides what is pruned, and a restore decides nothing](one-ledger.md)
+- [Alerts by default, and the all-clear](all-clear.md)
 
 ## Files and the inbox
 
@@ -79,6 +86,8 @@ An entry describes the code as it was then, and later entries replace some earli
 - [An opening that came after the next attempt](an-opening-that-came-late.md)
 - [Removals, and stores that cannot be read](removals-and-unread-stores.md)
 - [What is left open at a bureau](left-open-at-a-bureau.md)
+- [Keys leave after saving](keys-after-saving.md)
+- [A slow store, bucket or bureau costs no more than a dead one](slow-parts.md)
 
 ## The newsroom
 
@@ -92,6 +101,9 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Telling a diversion from a stall](shifts.md)
 - [Leads on items and replies](leads-on-items-and-replies.md)
 - [Seeded runs of items and replies](seeded-items-and-replies.md)
+- [An item outlives its editor's machine](two-keys.md)
+- [Input and files, with no guessing](no-guessing.md)
+- [Pages that act once](pages-that-act-once.md)
 
 ## Planning, and the share that proves
 
@@ -131,6 +143,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Enough circuits for a file](circuits-for-a-file.md)
 - [Hosts behind NAT, and reporters with only IPv6](deployment.md)
 - [Send only to an address that the directory has reached](only-listed-addresses.md)
+- [A wire that later releases can extend](extensible-wire.md)
 
 ## Failures and overload
 
@@ -174,6 +187,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Upgrades and versions](upgrades.md)
 - [Installing and upgrading by the manual](upgrading-by-the-manual.md)
 - [One checksummed file format, and where migrations live](file-format.md)
+- [Replacing the operator's key](the-operators-key.md)
 
 ## The lab
 
