@@ -121,7 +121,7 @@ mod tests {
     #[test]
     fn a_tag_changes_with_its_nonce_story_policy_and_first_day() {
         let tag = origin(1, "CN", 9).tag(Some("harbour"));
-        assert_eq!(tag.to_string(), "PINNED");
+        assert_eq!(tag.to_string(), "1e089913db237ef6d558825d31a1610a");
         assert_ne!(origin(1, "CN", 9).tag(Some("docks")), tag);
         for other in [origin(2, "CN", 9), origin(1, "RU", 9), origin(1, "CN", 8)] {
             assert_ne!(other.tag(Some("harbour")), tag);
