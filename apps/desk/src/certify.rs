@@ -8,7 +8,7 @@ use alibi_log::calls::{Latest, Refusal};
 use alibi_log::{Locate, Shards, Vouch};
 use alibi_records::Network;
 use alibi_records::footing::Footing;
-use alibi_records::receipts::{Attempts, Checkpoint, ItemMark};
+use alibi_records::receipts::{Attempts, Checkpoint, Doubt, ItemMark};
 use alibi_records::word::Word;
 use alibi_verify::{Certificate, Listing};
 use anyhow::{Context, ensure};
@@ -75,8 +75,6 @@ impl<'a> Certifier<'a> {
         {
             write(&kept.with(footing))?;
         }
-        let is_final =
-            |word: &Word| word.attempts.is_counted() || word.given_on.0.saturating_sub(word.last_day.0) > OPEN_DAYS;
         let patience = if word.is_none() { self.begun + CLOSING_TIME } else { Instant::now() };
         while (std::mem::take(&mut is_retired) || !word.as_ref().is_some_and(is_final))
             && let Ok(listing) = Listing::read(&folder.path)
@@ -84,7 +82,7 @@ impl<'a> Certifier<'a> {
                 self.ask(listing, folder).await.inspect_err(|_| self.has_failed.store(true, Relaxed))?
         {
             let fuller = word.as_ref().filter(|word| shows_more(word, &newer));
-            if fuller.is_some_and(|word| !shows_more(&newer, word)) {
+            if fuller.is_some_and(|word| !shows_more(&newer, word) && !overturns(&newer, word)) {
                 break;
             }
             let certificate = self.footing(&newer).await.into_iter().fold(certificate, Certificate::with);
@@ -132,6 +130,15 @@ impl<'a> Certifier<'a> {
     }
 }
 
+fn is_final(word: &Word) -> bool {
+    word.attempts.is_counted() && !word.is_provisional() || word.given_on.0.saturating_sub(word.last_day.0) > OPEN_DAYS
+}
+
+/// Whether the loss in a newer word may be one that only a silent bureau knew of when the other was given.
+fn overturns(newer: &Word, kept: &Word) -> bool {
+    kept.is_provisional() && newer.attempts.doubt == Some(Doubt::Loss)
+}
+
 /// Whether `one` shows anything that `other` does not. A later word may show less, after a prune, a loss or a revocation.
 fn shows_more(one: &Word, other: &Word) -> bool {
     let shown = |word: &Word| {
@@ -160,9 +167,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_word_given_after_a_prune_or_a_revocation_shows_less_than_the_one_before() {
-        let word = |attempts, name: Option<&str>| Word {
+    fn word(attempts: Attempts, name: Option<&str>) -> Word {
+        Word {
             sender: PublicKey([1; 32]),
             sender_name: name.map(String::from),
             item: ItemTag([2; 16]),
@@ -172,11 +178,28 @@ mod tests {
             given_on: Day(2),
             policy: Default::default(),
             since: Day(1),
+            silent_bureaus: 0,
             attempts,
             circuits: Vec::new(),
             left_out: 0,
             rests_on: None,
-        };
+        }
+    }
+
+    #[test]
+    fn a_proof_of_never_twice_that_a_silent_bureau_could_overturn_is_asked_for_again_and_yields_to_a_loss() {
+        let whole = word(Attempts { sessions: 1, proved: 5, ..Attempts::default() }, None);
+        let after = |doubt| word(whole.attempts.doubting(doubt), None);
+        for (never_twice, silent_bureaus, is_open) in [(true, 1, true), (true, 0, false), (false, 1, false)] {
+            let mut kept = Word { silent_bureaus, ..whole.clone() };
+            kept.policy.never_twice = never_twice;
+            assert_eq!((!is_final(&kept), overturns(&after(Doubt::Loss), &kept)), (is_open, is_open));
+            assert!(!overturns(&after(Doubt::Pruned), &kept));
+        }
+    }
+
+    #[test]
+    fn a_word_given_after_a_prune_or_a_revocation_shows_less_than_the_one_before() {
         let open = Attempts { sessions: 2, unclosed: 1, proved: 5, unproved: 3, ..Attempts::default() };
         let kept = word(open, Some("ana"));
         let compare = |newer| (shows_more(&newer, &kept), shows_more(&kept, &newer));

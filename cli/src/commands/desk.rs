@@ -143,6 +143,11 @@ pub fn run(Command::Desk { task }: Command) -> anyhow::Result<ExitCode> {
             let replied = runtime.block_on(desk.reply(&item, sources, bureau.as_deref()))?;
             let (sender, bureau) = (plain(&replied.item.sender), plain(&replied.bureau));
             println!("The reply is sealed to {sender} alone, and stored at the bureau {bureau} for her to fetch.");
+            if replied.had_arrived {
+                println!(
+                    "The same reply had arrived earlier, and she gets it once. To repeat it, give this command again."
+                );
+            }
             desk.note_told(&[replied.id]).context("the reply is stored, but your folder cannot note that")?;
             eprintln!("{PROOF_ENDS}");
         }

@@ -363,7 +363,7 @@ pub fn sync_teller(folder: &Path) -> PathBuf {
 }
 
 /// What to set for a command whose date is to be so many days ahead.
-pub fn days_ahead(folder: &Path, days: u16) -> [(&'static str, String); 2] {
+pub fn days_ahead(folder: &Path, days: i16) -> [(&'static str, String); 2] {
     [("LD_PRELOAD", preload(folder, "log/date.c").display().to_string()), ("DAYS_AHEAD", days.to_string())]
 }
 

@@ -5,12 +5,13 @@ use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use alibi_base::{Hash, Home, Identity, files};
 use alibi_client::{Client, Reporter};
 use alibi_newsroom::transfer::Line;
 use alibi_newsroom::transfer::upload::Upload;
+use alibi_records::receipts::Day;
 use alibi_records::receipts::tree::TreeHead;
 use alibi_records::word::Fall;
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -327,6 +328,23 @@ fn an_item_or_a_file_from_a_machine_whose_date_is_ahead_gets_a_tag_that_the_log_
         let told = room.until("send-file note --home ana", |told| told["stored_as"].is_string());
         assert!(told["content"] == "proved" && told["earlier"]["sessions"].as_u64() >= Some(earlier), "{told}");
     }
+}
+
+#[test]
+fn a_bureau_whose_date_is_behind_hides_no_disowning_from_an_items_sender() {
+    let mut room = Newsroom::start();
+    let behind = crate::common::days_ahead(&room.path(""), -400);
+    room.network.kill("endpoint-7400");
+    room.network.environment = Box::new(move |words| if words[0] == "endpoint" { behind.to_vec() } else { Vec::new() });
+    room.network.start_node("endpoint-7400");
+    room.run(&format!("post --home ana --story {STORY} --bureau paris --message news"));
+    // A day to spare, since midnight may have passed.
+    let yesterday = Day::of(SystemTime::now() - Duration::from_secs(24 * 3600));
+    room.run(&format!("admin disown paris --from {yesterday}")).ok();
+    room.fetch("edna");
+    fs::copy(room.path("edna/disowned.toml"), room.path("ana/disowned.toml")).unwrap();
+    let told = room.until("outbox --home ana --list", |_| true);
+    assert_eq!(told["items"][0]["state"]["facts"]["content"], "not_proved", "{told}");
 }
 
 #[test]

@@ -178,6 +178,11 @@ fn a_reply_arrives_once_despite_a_lost_answer_a_second_click_or_a_reload() {
     page.lose_answers(&[]);
     send(page);
     assert_eq!(room.replies(), ["first", "second", "third", "third"]);
+
+    // The program does not know that the page has shown the last, so a command must say that it sent nothing new.
+    let item = &room.fetch_all("edna")[0];
+    let told = room.run_until(&format!("desk reply --home edna {item} third"), |ran| ran.code == Some(0));
+    assert!(told.out.contains("had arrived earlier"), "{told:?}");
 }
 
 #[test]

@@ -100,7 +100,7 @@ pub struct Findings {
     pub item: Option<(ItemTag, Attempts, Grounds)>,
     /// `None` if the operator has never disowned an anchor.
     pub disowned: Option<Disowned>,
-    /// By the endpoint's clock.
+    /// By the endpoint's clock. A client puts the log's date here, once that has saved a run of hers.
     pub today: Day,
 }
 

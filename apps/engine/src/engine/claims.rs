@@ -74,6 +74,7 @@ impl Core {
     pub(super) fn saved(&mut self, via: LinkId, saved: &Saved, turn: &mut Turn) {
         let Some((context, claims)) = self.outbox.saved(saved, turn) else { return };
         self.circuits[via].carried = Some(context.hash());
+        self.questions.log_day = self.questions.log_day.max(Some(saved.day()));
         self.session.iter_mut().for_each(|session| session.saved(saved.run()));
         for (id, mark, verdict, speed) in claims {
             // She had taken it for Proved.

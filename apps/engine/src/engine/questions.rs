@@ -36,9 +36,10 @@ impl Questions {
         self.log = self.log.and(outcome.err());
     }
 
-    pub fn found(&mut self, findings: Box<Findings>, turn: &mut Turn) {
+    pub fn found(&mut self, mut findings: Box<Findings>, turn: &mut Turn) {
         let answered = findings.item.as_ref().map(|(tag, ..)| *tag);
         if self.inquiry.take_if(|asked| asked.map(|(tag, _)| tag) == answered).is_some() {
+            findings.today = self.log_day.unwrap_or(findings.today);
             turn.tell(Event::Findings(findings, self.anchors.clone()));
         }
     }

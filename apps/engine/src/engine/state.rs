@@ -117,6 +117,8 @@ pub struct Questions {
     pub inquiry: Option<Option<(ItemTag, Day)>>,
     /// Those that have timed this session's item, for [`Event::Findings`](crate::Event::Findings).
     pub anchors: BTreeSet<KeyStart>,
+    /// The latest on which the log has saved a run of hers.
+    pub log_day: Option<Day>,
     /// When each may next be asked: of the log, of the inbox, and the inquiry.
     pub due: [Stamp; 3],
 }

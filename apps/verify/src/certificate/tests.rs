@@ -60,6 +60,7 @@ fn word() -> Word {
         given_on: Day(12),
         policy: Policy::new(["CN".parse().unwrap()], false),
         since: Day(0),
+        silent_bureaus: 0,
         attempts: Attempts { sessions: 1, proved: 2, unproved: 4, ..Attempts::default() },
         circuits: vec![worst],
         left_out: 0,

@@ -3,19 +3,30 @@
 use alibi_proof::Verdict;
 use serde::{Deserialize, Serialize};
 
-use crate::receipts::{RunId, Verdicts};
+use crate::receipts::{Day, RunId, Verdicts};
 
 /// A run is on a majority of its shard's disks. Only the log's state machine makes one, as it applies a committed entry.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Saved {
     run: RunId,
     verdicts: Verdicts,
+    day: Day,
 }
 
 impl Saved {
     /// For the log's state machine, and tests that play it.
     pub fn committed(run: RunId, verdicts: Verdicts) -> Self {
-        Self { run, verdicts }
+        Self { run, verdicts, day: Day(0) }
+    }
+
+    #[must_use]
+    pub fn on(self, day: Day) -> Self {
+        Self { day, ..self }
+    }
+
+    /// The log's date when it answered. A disowning is judged by that date, so no other machine's will do.
+    pub fn day(&self) -> Day {
+        self.day
     }
 
     pub fn run(&self) -> RunId {

@@ -43,6 +43,7 @@ struct Check {
     pinned: Vec<Pinned>,
     /// The last day of which the log may lack receipts.
     lacks_until: Option<Day>,
+    silent_bureaus: u64,
 }
 
 impl Census {
@@ -55,10 +56,11 @@ impl Census {
         let (stored, mut since) = (Instant::now().checked_sub(age).unwrap_or_else(Instant::now), first_day);
         let take = async {
             loop {
-                let Check { shards, pinned, lacks_until, .. } = &*self.check(since, stored).await?;
+                let Check { shards, pinned, lacks_until, silent_bureaus, .. } = &*self.check(since, stored).await?;
                 let find =
                     async |it: &Pinned| shards.read(it.shard, &FindAttempts { client, item, whole: it.tree }).await;
                 let mut trace = Trace::since(since, *lacks_until >= Some(since));
+                trace.silent_bureaus = *silent_bureaus;
                 try_join_all(pinned.iter().map(find)).await?.into_iter().for_each(|shards| trace.add(shards));
                 // The log's date may have gone back since it took an opening.
                 match trace.evidence.days {
@@ -82,8 +84,9 @@ impl Census {
         let network = spawn_blocking(move || Network::of(&home)).await??;
         let shards = Shards::for_node(&self.node, network, &self.witnesses, &self.directory).await?;
         let pinned = shards.pin().await?;
-        let (losses, _) = shards.losses(Losses { from: Some(from), to: None }).await?;
+        let (losses, silent) = shards.losses(Losses { from: Some(from), to: None }).await?;
         let lacks_until = losses.into_iter().map(|(_, loss)| loss).chain(shards.forgotten()).map(|loss| loss.to).max();
-        Ok(latest.insert(Arc::new(Check { begun, from, shards, pinned, lacks_until })).clone())
+        let silent_bureaus = silent.len() as u64;
+        Ok(latest.insert(Arc::new(Check { begun, from, shards, pinned, lacks_until, silent_bureaus })).clone())
     }
 }

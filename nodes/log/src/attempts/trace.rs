@@ -23,6 +23,8 @@ pub struct Trace {
     found: Attempts,
     /// The day from which losses were looked for.
     pub(super) since: Day,
+    /// Those that could not be asked about that.
+    pub(super) silent_bureaus: u64,
     pub(super) evidence: Evidence,
 }
 

@@ -54,7 +54,7 @@ impl Census {
         };
         let mut trace = self.take(client, item, first_day, age).await.ok_or(Unavailable::NoQuorum)?;
         trace.expect(sessions_seen);
-        let (attempts, rests_on, since) = (trace.total(), trace.grounds().anchors, trace.since);
+        let (attempts, rests_on) = (trace.total(), trace.grounds().anchors);
         let Evidence { mut terms, days, circuits, left_out, .. } = trace.evidence;
         if !terms.iter().all(|(story, _)| scope.matcher().takes_story(story.as_deref())) {
             return Ok(Err(Refusal::NotYours));
@@ -69,7 +69,8 @@ impl Census {
             first_day,
             last_day,
             policy,
-            since,
+            since: trace.since,
+            silent_bureaus: trace.silent_bureaus,
             attempts,
             circuits,
             left_out,

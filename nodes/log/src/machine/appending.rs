@@ -63,7 +63,7 @@ impl Log {
                     verdicts
                 }
             });
-            answers.push(verdicts.map(|verdicts| Saved::committed(id, verdicts)));
+            answers.push(verdicts.map(|verdicts| Saved::committed(id, verdicts).on(day)));
         }
         if let Some(segment) = self.state.segments.last_mut() {
             self.writer.flush(&self.files, segment);
@@ -75,7 +75,7 @@ impl Log {
             let segment = &segments[segments.partition_point(|it| it.end() <= first)];
             let tile = Records::new(&self.files, segment).read_as_stored(first, 1)?;
             for &(leaf, answer, id) in same_tile {
-                answers[answer] = Ok(Saved::committed(id, tile[(leaf - first) as usize].verdicts.clone()));
+                answers[answer] = Ok(Saved::committed(id, tile[(leaf - first) as usize].verdicts.clone()).on(day));
             }
         }
         Ok(answers)
