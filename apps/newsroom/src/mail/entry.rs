@@ -450,6 +450,7 @@ impl Entry {
         fs::hard_link(self.parcel(), self.folder.join(item.label().to_string()))?;
         write(&self.folder.join(ENTRY), &self.item)?;
         write(&self.folder.join(RENAMED), &item)?;
+        super::set_mark(&self.folder.join(former_id_mark(self.item.id)), true)?;
         fs::rename(&self.folder, &folder)?;
         let former = folder.join(self.item.label().to_string());
         (self.item, self.folder) = (item, folder);
@@ -488,6 +489,11 @@ impl Entry {
     pub fn remove(self) -> io::Result<()> {
         discard(&self.folder)
     }
+}
+
+/// The mark in the folder of an item that once had this id.
+pub fn former_id_mark(id: ItemId) -> String {
+    format!("was-{id}")
 }
 
 pub fn contents(folder: &Path, reporter: &Reporter) -> anyhow::Result<Contents> {

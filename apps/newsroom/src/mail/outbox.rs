@@ -190,7 +190,7 @@ impl<'a> Outbox<'a> {
     /// Keeps trying until the item is stored, or is [`Stuck`]. `None` if another command has removed it.
     pub async fn deliver(&self, mut id: ItemId, host: &impl Host) -> anyhow::Result<Option<Facts>> {
         let mut wait = FIRST_WAIT;
-        while let Some(mut entry) = self.take(id, true, host).await? {
+        while let Some(mut entry) = self.follow(&mut id, host).await? {
             match entry.item().state_to_show(disownings::known(self.reporter).as_ref()) {
                 State::Stored { facts, .. } => return Ok(Some(facts)),
                 State::Stopped => return Err(Stuck::Stopped.into()),
@@ -276,6 +276,20 @@ impl<'a> Outbox<'a> {
             let settings = Settings { steady: None, start_anywhere: None, ..self.reporter.settings.clone() };
             Reporter { settings, ..self.reporter.clone() }
         })
+    }
+
+    /// Waits for an item, to which another program may give a new id meanwhile. `None` if it has left the outbox.
+    async fn follow(&self, id: &mut ItemId, host: &impl Host) -> anyhow::Result<Option<Entry>> {
+        let (former, mark) = (*id, entry::former_id_mark(*id));
+        loop {
+            if let Some(entry) = self.take(*id, true, host).await? {
+                (*id != former).then(|| host.tell(entry.item(), News::Renamed(former)));
+                return Ok(Some(entry));
+            }
+            let was_it = |other: &ItemId| other != id && self.folder.join(other.to_string()).join(&mark).exists();
+            let Some(renamed) = self.ids()?.into_iter().find(was_it) else { return Ok(None) };
+            *id = renamed;
+        }
     }
 
     /// `None` if it has left the outbox, or if another program has it and this one `waits` for none.
