@@ -1,6 +1,6 @@
 //! Finding a reporter's attempts at an item.
 
-use alibi_records::receipts::{Attempts, ItemMark, ItemTag};
+use alibi_records::receipts::{Attempts, Doubt, ItemMark, ItemTag};
 
 use super::*;
 use crate::attempts::Trace;
@@ -35,7 +35,8 @@ async fn only_her_own_attempts_at_the_item_count_with_or_without_an_index() {
         attempt(&mut log, client, item, day);
     }
     for _ in 0..2 {
-        let whole = |sessions| Attempts { sessions, proved: sessions, ..Attempts::default() };
+        let doubt = |sessions| (sessions == 0).then_some(Doubt::NoProof);
+        let whole = |sessions| Attempts { sessions, proved: sessions, doubt: doubt(sessions), ..Attempts::default() };
         assert_eq!([1, 2, 3].map(|client| attempts(&log, client, ITEM)), [2, 1, 0].map(whole));
         add_indexes(&mut log, &mut StdRng::seed_from_u64(0));
     }
