@@ -45,6 +45,7 @@ impl Network {
     /// The directory and the shard run twice. The bureau has gone over to the new ones.
     fn replaced_whole() -> Self {
         let mut network = Self::to_be_replaced();
+        network.prove("ana", "harbour", "not in the backup");
         network.replace_and_run_on("directory", DIRECTORY_PORTS);
         network.replace_and_run_on("log-0", LOG_PORTS);
         network.run(&AUDIT).fails(1, LOST);
