@@ -105,6 +105,12 @@ pub fn examine(source: &Path) -> io::Result<Examined> {
     })
 }
 
+/// Whether a disk has no save: it is new, or its replica has started empty and has yet to copy the group's state.
+pub fn is_blank(data: &Path) -> bool {
+    let manifest = Disk::as_it_is(data).manifest();
+    !manifest.exists() || matches!(Manifest::read(&manifest), Ok(Some(save)) if save.applied.is_none())
+}
+
 /// What a folder holds, if a [`restore`] filled it, and no replica runs there or has taken part from there.
 pub fn as_restored(data: &Path) -> Option<Examined> {
     let disk = Disk::as_it_is(data);

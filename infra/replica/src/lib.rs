@@ -51,7 +51,7 @@ use serde::{Deserialize, Serialize};
 pub use admin::{Admin, AdminError, GetDamage, answer_while_waiting, status};
 pub use alibi_records::witness::{Epoch, GroupName};
 pub use alibi_witness::{Witnesses, Writer};
-pub use backup::{Examined, as_restored, create, examine, is_foreign, replay, restore};
+pub use backup::{Examined, as_restored, create, examine, is_blank, is_foreign, replay, restore};
 pub use changing::{Change, Changed, Edit};
 pub use group::{Group, GroupError};
 pub use machine::Machine;

@@ -164,7 +164,7 @@ impl Operator {
         host.take_image();
         let written = host.images.borrow().iter().nth_back(age).expect("it is that old").write(Path::new(COPY));
         written.expect("a disk can be written");
-        Home::new(COPY).data().join("manifest").exists().then_some((host.ip, age))
+        (!alibi_replica::is_blank(&Home::new(COPY).data())).then_some((host.ip, age))
     }
 
     /// A directory that lost most of its disks closes by itself, if a witness saw more.
