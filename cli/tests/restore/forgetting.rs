@@ -90,6 +90,17 @@ impl Network {
         self.await_send();
     }
 
+    /// Waits until `status` says these words, and fails only for the wide disc that Paris proves for Warsaw.
+    #[track_caller]
+    fn await_only_the_mast_too_wide(&self, words: &str) {
+        eventually(words, || {
+            let ran = self.run(&["status"]);
+            let problems = Vec::from_iter(ran.out.lines().filter(|line| line.starts_with("PROBLEM")));
+            let is_only = matches!(problems[..], [it] if it.contains("anchor mast") && it.contains("km wider"));
+            if ran.code == Some(1) && is_only && ran.out.contains(words) { Ok(()) } else { Err(ran) }
+        });
+    }
+
     #[track_caller]
     pub fn await_only_the_tower_missed(&self) {
         eventually("only the landmark to be missed", || {
@@ -166,7 +177,7 @@ fn anchors_that_are_not_steady_and_were_stopped_after_the_backup_return_only_by_
     UNMOVED.iter().for_each(|name| {
         drop(network.run(&["admin", "resurvey", name, "--radius-m", "1000", "--steady", "true"]).ok())
     });
-    network.await_status("3 landmarks");
+    network.await_only_the_mast_too_wide("3 landmarks");
     network.await_send();
 }
 
@@ -181,7 +192,7 @@ fn a_copy_from_before_an_anchors_first_boot_does_not_reopen_its_survey() {
     network.restore(&["backup", "--group", "directory"]);
     network.await_suspended(&["mast", "paris", "tower"]);
     network.survey(&ANCHORS);
-    network.await_status("has a proved disc");
+    network.await_only_the_mast_too_wide("has a proved disc");
     // Nothing shows that this is the machine of which its layout spoke.
     network.run(&["admin", "resurvey", "mast"]).fails(0, "mast is not stated steady");
     eventually("its surveyed disc", || {
@@ -437,6 +448,8 @@ fn a_revoked_landmark_is_no_volunteer_to_a_directory_that_was_restored_from_befo
     network.await_log("relay-7301", "does not allow this key");
     // It registers as it starts, and so before a volunteer that starts later is reached.
     network.kill("relay-7301");
+    // The revocation took its home away, and it may have left a note in that place since.
+    fs::remove_dir_all(network.home_of("relay-7301")).ok();
     fs::rename(network.path("its-host"), network.home_of("relay-7301")).unwrap();
     network.start_node("relay-7301");
     eventually("its start", || {
