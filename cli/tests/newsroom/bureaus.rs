@@ -263,3 +263,13 @@ fn a_reply_follows_an_item_that_she_has_moved_to_another_bureau() {
         assert_eq!(address["bureau"], "lyon");
     }
 }
+
+#[test]
+fn a_post_does_not_wait_for_the_dead_bureau_of_an_older_item() {
+    let mut room = with_lyon();
+    let older = room.seal("--message news --bureau lyon");
+    assert_eq!(room.tend_outbox(), [&*older]);
+    room.network.kill("endpoint-7401");
+    let told = room.run("post --home ana --story harbour --bureau paris --accept-proved-content --message more");
+    assert!(told.code == Some(0) && told.err.contains("`alibi outbox` waits longer"), "{told:?}");
+}

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
 use alibi_client::{Bureaus, Client, Profile, Reporter};
 use alibi_newsroom::loan;
@@ -299,6 +300,9 @@ struct Terminal<'a> {
     meter: RefCell<Option<Meter>>,
     last_delay: RefCell<String>,
     has_connected: Cell<bool>,
+    /// How long its latest connection took.
+    took: Cell<Duration>,
+    has_done_its_own: Cell<bool>,
     has_stored: Cell<bool>,
     may_have_arrived: Cell<bool>,
     /// The id that an item was last given.
@@ -312,6 +316,8 @@ impl<'a> Terminal<'a> {
             meter: RefCell::default(),
             last_delay: RefCell::default(),
             has_connected: Cell::default(),
+            took: Cell::default(),
+            has_done_its_own: Cell::default(),
             has_stored: Cell::default(),
             may_have_arrived: Cell::default(),
             renamed: Cell::default(),
@@ -320,6 +326,7 @@ impl<'a> Terminal<'a> {
 
     /// Any command that has got through sends what waits. That is not its own job, so it does not fail for it.
     async fn tend_besides(&self, outbox: &Outbox<'_>, done: Option<&Item>) {
+        self.has_done_its_own.set(true);
         if let Err(why) = outbox.tend(done.map(|item| item.id), self).await {
             eprintln!("alibi: the rest of your outbox waits: {why:#}");
         }
@@ -328,6 +335,10 @@ impl<'a> Terminal<'a> {
 
 impl Host for Terminal<'_> {
     async fn connect(&self, reporter: &Reporter, profile: Profile) -> anyhow::Result<Line> {
+        if self.has_done_its_own.get() && self.has_connected.get() {
+            return super::errands::connect(reporter, profile, self.took.get()).await;
+        }
+        let began = Instant::now();
         let reach = async |reporter: &Reporter, profile| running::reach(Client::start(reporter, profile)?).await;
         // Once one bureau has answered, another's silence is no reason to show a landmark her address.
         let (line, _) = match self.has_connected.get() {
@@ -335,6 +346,7 @@ impl Host for Terminal<'_> {
             false => self.way_in.enter_unattended(reporter.clone(), profile, reach).await?,
         };
         self.has_connected.set(true);
+        self.took.set(began.elapsed());
         Ok(line)
     }
 

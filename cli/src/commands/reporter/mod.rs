@@ -2,6 +2,7 @@
 
 mod app;
 mod doctor;
+mod errands;
 mod forecast;
 mod json;
 mod lock;
