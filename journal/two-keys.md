@@ -29,6 +29,10 @@ The cost: age's header does not say whom it is for, so a hand-over also writes k
 The first plan was that the desk counts a spare once its file is gone from her home. A deleted file looks the same, and would have released every sender's copy. So it takes `desk spare`, which sees the key at its new place.
 The directory keeps that word, since `status` needs it too. A restore can lose it, which only makes senders keep more, and her next fetch says it again.
 
+Signing a new spare revokes the earlier one, for whose sake senders have dropped their copies. At first the new one got its keys only at her next fetch. With her laptop lost before that,
+a script lost 120 of 120 items, with every command exiting 0. So `desk spare` and each fetch now hand over to it before it is signed. They do so only while the directory lists the very spare
+that it replaces: a desk that fed any unsigned spare would go on feeding one that was stolen and revoked.
+
 Keys of one name count once. The usual reason for two is a lost laptop whose key was never revoked.
 
 ## What keeping costs

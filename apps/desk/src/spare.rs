@@ -16,6 +16,8 @@ use crate::{Desk, twice};
 
 /// Has the public key of the spare that last left her home.
 const APART: &str = "spare.json";
+/// Has the public key of the spare that is revoked when the operator signs that one.
+const REPLACED: &str = "replaced-spare.json";
 
 /// A spare that has left her home.
 pub struct Apart {
@@ -45,6 +47,7 @@ impl Desk {
             files::write_toml(&home.network_path(), &*self.network)
         };
         write().map_err(|why| files::blame(out, why))?;
+        twice::write(&self.data.join(REPLACED), &spare.map(|it| it.key).filter(|it| *it != key.public()))?;
         twice::write(&self.apart_path(), &key.public())?;
         if own.is_some_and(|own| own.public() == key.public()) {
             fs::remove_file(&at_home).and_then(|()| File::open(self.home.path())?.sync_all())?;
@@ -79,14 +82,24 @@ impl Desk {
 
     /// If her spare has left her home and the directory does not know that, hands all over to it and then says so.
     /// Returns whether it did.
+    ///
+    /// A new one gets all before it is signed too, since that revokes the spare for whose sake senders drop their copies.
     pub(crate) async fn count_spare(&self, connection: &Connection) -> anyhow::Result<bool> {
         let Newsroom { editor, spare, .. } = &connection.newsroom;
-        let Some(spare) = spare.filter(|it| !it.is_apart && self.apart() == Some(it.key)) else { return Ok(false) };
-        if Identity::read(&self.home.path().join(SPARE_FILE)).is_ok_and(|it| it.public() == spare.key) {
+        let Some((spare, apart)) = spare.zip(self.apart()) else { return Ok(false) };
+        let hand_all = async || {
+            let mut handed = self.hand_to(&[apart], editor.role.stories().flatten(), connection).await;
+            handed.troubles.pop().map_or(Ok(()), Err)
+        };
+        if spare.key != apart {
+            let is_replaced = twice::read(&self.data.join(REPLACED)).ok().flatten() == Some(Some(spare.key));
+            return if is_replaced { hand_all().await.map(|()| false) } else { Ok(false) };
+        }
+        if spare.is_apart || Identity::read(&self.home.path().join(SPARE_FILE)).is_ok_and(|it| it.public() == spare.key)
+        {
             return Ok(false);
         }
-        let mut handed = self.hand_to(&[spare.key], editor.role.stories().flatten(), connection).await;
-        handed.troubles.pop().map_or(Ok(()), Err)?;
+        hand_all().await?;
         let is_hers = connection.shards.directory.call(&SetApart(spare.key), DIRECTORY_TIME).await?;
         is_hers.then_some(true).context("the operator has revoked it")
     }

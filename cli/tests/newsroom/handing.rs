@@ -133,6 +133,37 @@ fn a_new_spare_counts_once_it_is_signed_and_opens_the_items_from_before() {
 }
 
 #[test]
+fn a_new_spare_opens_all_that_senders_have_dropped_before_the_earlier_one_is_revoked() {
+    let room = Newsroom::start();
+    room.run_until("desk spare --home edna --out first", |ran| ran.code == Some(0));
+    let before = room.fetched_item("crane");
+    let told = room.run_until("desk spare --home edna --out stick", |ran| ran.code == Some(0)).out;
+    let between = room.fetched_item("hook");
+    assert_eq!(room.keeping(), [""; 0]);
+    room.run(told.lines().find_map(|line| line.strip_prefix("  alibi ")).unwrap()).ok();
+
+    room.lose_laptop();
+    room.add_editor("fay", STORY);
+    room.run_until("desk hand-over --home stick --story harbour", |ran| ran.code == Some(0));
+    assert_eq!(ids(&room.fetch("fay")["items"]), [before, between]);
+}
+
+#[test]
+fn a_spare_that_was_revoked_before_it_counted_is_given_no_later_item() {
+    let room = Newsroom::start();
+    room.run_until("desk spare --home edna --out first", |ran| ran.code == Some(0));
+    let told = room.run_until("desk spare --home edna --out stolen", |ran| ran.code == Some(0)).out;
+    room.run(told.lines().find_map(|line| line.strip_prefix("  alibi ")).unwrap()).ok();
+    room.network.run(&["admin", "revoke", "edna's spare"]).ok();
+    let item = room.fetched_item("crane");
+    let is_key = |path: &std::path::PathBuf| path.to_string_lossy().contains(&format!("key-{item}"));
+    assert!(!files_under(&room.path("site/a/files")).iter().any(is_key));
+    room.add_editor("fay", STORY);
+    assert_eq!(room.keeping(), [""; 0]);
+    assert!(files_under(&room.path("site/a/files")).iter().any(is_key));
+}
+
+#[test]
 fn items_and_replies_go_after_a_change_of_keys_to_people_who_have_either_file() {
     let mut room = Newsroom::start();
     let before = room.fetched_item("crane");
