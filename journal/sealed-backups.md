@@ -24,4 +24,7 @@ The log's key in use stays a holder, although a former operator has it until the
 They must still restore, and so must a replica's own folder, and nobody can vouch for either. A forger would simply make his look like one. A flag for those would have broken the documented restore.
 So the folder notes each place where it has sealed a backup, and refuses anything less there. Elsewhere the restore says that the backup is unchecked.
 
+At first a retired key could do the same, since a restore tries every key that the folder has: a shard's copy from an old folder's backup, put into a new one, was restored with exit 0.
+So the note names the key too, and each copy must open with the key that signed the backup, or a later one. Binding the copies' hashes into the signature would have refused a backup that broke off.
+
 A backup's `archive` is still the stores' own objects, under a key that never changes.

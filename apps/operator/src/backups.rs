@@ -84,31 +84,42 @@ impl Folder {
         Ok(Holders { current: [self.home().identity()?].into_iter().chain(of_log).collect(), all: self.backup_keys()? })
     }
 
-    /// Is there once this folder has sealed a backup at that place.
-    fn mark_of_backup(&self, backup: &Path) -> io::Result<PathBuf> {
+    /// Is there once this folder has sealed a backup at that place, with that key of the operator's.
+    fn mark_of_backup(&self, backup: &Path, key: &PublicKey) -> io::Result<PathBuf> {
         let place = Hash::of_parts(&[backup.canonicalize()?.as_os_str().as_encoded_bytes()]);
-        Ok(self.home().path().join(format!("backups/{place:.32}")))
+        Ok(self.home().path().join(format!("backups/{place:.32}-{key:.16}")))
     }
 
-    /// Refuses a source that has been made to look like what no key vouches for: a replica's folder, or a backup of an
-    /// earlier release. Returns what to tell the operator of such a backup.
+    /// Refuses a source that has been made to look like what no present key vouches for: a replica's folder, or a backup of
+    /// an earlier release or of a retired key. Returns what to tell the operator of one of an earlier release.
     pub(crate) fn check_seal(&self, source: &Path) -> anyhow::Result<Option<String>> {
-        let contents = contents_of(source, &self.network)?;
+        let (contents, keys) = (contents_of(source, &self.network)?, self.backup_keys()?);
+        let signer = contents.as_ref().and_then(|it| it.signature.and(Some(it.operator)));
+        let listed = &self.network.operator_keys;
+        let since = &listed[listed.iter().position(|key| Some(*key) == signer).unwrap_or(0)..];
+        let mut later = since.iter().filter(|key| Some(**key) != signer);
+        let why =
+            "you made a sealed backup here, and this is not that one. If you put it here yourself, move it elsewhere";
+        ensure!(
+            !later.any(|key| self.mark_of_backup(source, key).is_ok_and(|mark| mark.exists())),
+            files::blame(source, why)
+        );
         if let Some(contents @ Contents { signature: Some(signature), operator, .. }) = &contents {
             ensure!(
                 operator.verifies(SIGNED, &contents.text(), signature),
                 files::blame(&source.join(CONTENTS), CHANGED)
             );
+            // A backup that broke off may have copies for later keys than its signer. A lost folder took its own with it.
+            let own = since.iter().map(|key| keys.iter().find(|it| it.public() == *key).cloned());
+            let own = Option::<Vec<_>>::from_iter(own).unwrap_or_else(|| keys.clone());
             for copy in contents.groups.iter().map(|group| source.join(group.to_string())) {
                 // One that cannot be read is refused if it is wanted.
                 let is_sealed = alibi_replica::examine(&copy).map_or(true, |it| it.is_authenticated);
-                ensure!(is_sealed, files::blame(&copy, CHANGED));
+                let opens = |keys| alibi_replica::Source::open(&copy, keys).is_ok();
+                ensure!(is_sealed && (opens(&own) || !opens(&keys)), files::blame(&copy, CHANGED));
             }
             return Ok(None);
         }
-        let was_sealed = self.mark_of_backup(source).is_ok_and(|mark| mark.exists());
-        let why = "you made a sealed backup here, and this is not one. If you put it here yourself, move it elsewhere";
-        ensure!(!was_sealed, files::blame(source, why));
         Ok(contents
             .map(|_| "An earlier release made this backup, so nothing shows that it was not changed since.".into()))
     }
@@ -156,7 +167,8 @@ impl Session {
                 copied => copied?,
             }
         }
-        let (operator, mark) = (self.folder.home().identity()?, self.folder.mark_of_backup(out)?);
+        let operator = self.folder.home().identity()?;
+        let mark = self.folder.mark_of_backup(out, &operator.public())?;
         let mut contents =
             Contents { format: FORMAT, operator: operator.public(), date, signature: None, groups: groups.clone() };
         contents.signature = Some(operator.sign(SIGNED, &contents.text()));

@@ -127,6 +127,9 @@ impl Folder {
         }
         let earlier = mark.exists().then(|| files::read_toml::<Changing>(&mark)).transpose()?;
         let earlier = earlier.filter(|it| it.told_in.as_ref().is_none_or(|told_in| *told_in == boot));
+        // One that lost to another copy's change, or was overruled, has nothing to finish.
+        let is_listed = |key: PublicKey| folder.network.operator_keys.contains(&key);
+        let earlier = earlier.filter(|it| it.from == pairs || it.operator.is_none_or(is_listed));
         let (from, mut operator) = earlier.as_ref().map_or((pairs, None), |it| (it.from, it.operator));
         if from == pairs {
             let (session, to_use) = (session()?, folder.keys_to_use(only_spares));

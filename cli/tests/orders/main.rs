@@ -9,6 +9,7 @@ mod outdated;
 mod registered;
 mod replacing;
 mod restored;
+mod retired;
 mod shards;
 mod status;
 mod together;
