@@ -205,8 +205,10 @@ fn the_old_segment_gets_an_index(network: &Network) {
 
 /// The log gives an editor every receipt of an old export, and still extends what she saw before.
 fn log_holds(network: &Network, old_export: &str) {
+    // An audit that cannot read the log leaves an earlier export as it is.
+    fs::remove_file(network.path("now.jsonl")).ok();
     let audit = network.run(&["audit", "--home", "edna", "--export", "now.jsonl"]);
-    assert!(!audit.out.contains("rewritten"), "{audit:?}");
+    assert!(!audit.out.contains("rewritten") && network.path("now.jsonl").exists(), "{audit:?}");
     network.run(&["verify", "now.jsonl", "--network", "edna/network.toml"]).ok();
     let receipts = |export| -> BTreeSet<String> {
         let timeless = |line| {
@@ -286,6 +288,8 @@ fn a_new_spare_hands_them_over_after_a_change_of_keys(network: &Network) {
     run(run("desk spare --home edna --out stick").lines().find_map(|line| line.strip_prefix("  alibi ")).unwrap());
     run("desk fetch --home edna --out items");
     assert_eq!(kept(), 0);
+    // Her file is from before the release's own change, and so lacks the keys that this one puts to use.
+    fs::copy(network.path("alibi-network/network.toml"), network.path("edna/network.toml")).unwrap();
     run("admin change-keys");
     run("admin add-editor fay --story sealed --out fay");
     assert!(run("desk hand-over --home stick --story sealed").ends_with(": 3\n"));
