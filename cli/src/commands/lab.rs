@@ -49,6 +49,9 @@ pub enum Lab {
         /// A folder of measured pings to take delays from
         #[arg(long, value_name = "DIR")]
         pings: Option<PathBuf>,
+        /// A table of real relays, with `lat`, `lon` and `bandwidth`, to draw the volunteers from
+        #[arg(long, value_name = "FILE")]
+        relays: Option<PathBuf>,
         /// Every client files to any bureau
         #[arg(long)]
         any_bureau: bool,
@@ -150,7 +153,20 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
 
 fn lab(command: Lab) -> anyhow::Result<ExitCode> {
     match command {
-        Lab::World { name, out, scale, load, seed, short, duration_s, pings, any_bureau, all_virtual, not_steady } => {
+        Lab::World {
+            name,
+            out,
+            scale,
+            load,
+            seed,
+            short,
+            duration_s,
+            pings,
+            relays,
+            any_bureau,
+            all_virtual,
+            not_steady,
+        } => {
             let pings = pings.map(std::path::absolute).transpose()?;
             let world = alibi_world::generate(
                 &name,
@@ -161,6 +177,7 @@ fn lab(command: Lab) -> anyhow::Result<ExitCode> {
                     short,
                     duration_s,
                     pings,
+                    relays,
                     any_bureau,
                     all_virtual,
                     not_steady,

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::Outcome;
 use crate::offer::Offer;
 
+/// An offer is in time if it is Proved and saved this soon.
+const IN_TIME_US: i64 = 4_000_000;
+
 /// Offers, and how they ended. The rest are unknown.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tally {
@@ -15,13 +18,17 @@ pub(crate) struct Tally {
     pub refused: u64,
     pub unproved: u64,
     pub proved_saved: u64,
+    /// Some of those Proved and saved.
+    pub in_time: u64,
 }
 
 impl Tally {
     pub fn of(offer: Offer) -> Self {
         let is = |outcome| u64::from(offer.worst().outcome == outcome);
         let proved_saved = is(Outcome::Proved) * u64::from(offer.saved_us().is_some());
-        Self { offered: 1, refused: is(Outcome::Refused), unproved: is(Outcome::Unproved), proved_saved }
+        let is_soon = |saved_us| saved_us - offer.first().offered_us <= IN_TIME_US;
+        let in_time = proved_saved * u64::from(offer.saved_us().is_some_and(is_soon));
+        Self { offered: 1, refused: is(Outcome::Refused), unproved: is(Outcome::Unproved), proved_saved, in_time }
     }
 
     /// Proved and saved, of all that were offered.
@@ -40,6 +47,7 @@ impl AddAssign for Tally {
         self.refused += other.refused;
         self.unproved += other.unproved;
         self.proved_saved += other.proved_saved;
+        self.in_time += other.in_time;
     }
 }
 

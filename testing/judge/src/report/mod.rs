@@ -87,6 +87,7 @@ pub struct Report {
     pub more: serde_json::Map<String, serde_json::Value>,
     pub offered_by_second: Vec<u64>,
     pub proved_saved_by_second: Vec<u64>,
+    pub in_time_by_second: Vec<u64>,
 }
 
 #[derive(Debug, Clone, Serialize)]
@@ -183,6 +184,7 @@ impl Report {
             more: costs.more,
             offered_by_second: seconds.iter().map(|second| second.offered).collect(),
             proved_saved_by_second: seconds.iter().map(|second| second.proved_saved).collect(),
+            in_time_by_second: seconds.iter().map(|second| second.in_time).collect(),
         })
     }
 

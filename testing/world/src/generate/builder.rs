@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 
 use super::Options;
+use super::relays::RealRelay;
 use crate::{Action, Countries, Country, Event, Links, Place, World, WorldError, landmarks};
 
 const SHORT_WARMUP_S: f64 = 6.0;
@@ -20,6 +21,8 @@ pub(super) struct Builder {
     pub scale: f64,
     /// Its relays are the volunteers' only, until it is finished.
     pub world: World,
+    /// Those that volunteers are drawn from, if there are any.
+    pub real_relays: Vec<RealRelay>,
 }
 
 impl Builder {
@@ -38,7 +41,8 @@ impl Builder {
             Links::new(settings)?;
         }
         settings.check().map_err(WorldError)?;
-        Ok(Self { rng: ChaCha8Rng::seed_from_u64(options.seed), scale: options.scale, world })
+        let real_relays = options.relays.as_deref().map(RealRelay::read).transpose()?.unwrap_or_default();
+        Ok(Self { rng: ChaCha8Rng::seed_from_u64(options.seed), scale: options.scale, world, real_relays })
     }
 
     pub fn finish(mut self, options: &Options) -> World {

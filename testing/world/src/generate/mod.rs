@@ -6,6 +6,7 @@ mod dangers;
 mod fenwater;
 mod fixed;
 mod mishaps;
+mod peak;
 mod relays;
 mod replicas;
 mod setbacks;
@@ -34,6 +35,8 @@ pub struct Options {
     pub duration_s: Option<f64>,
     /// A folder of measured pings, which then set the links' delays.
     pub pings: Option<PathBuf>,
+    /// A table of real relays, from which the volunteers' places and capacities are then drawn.
+    pub relays: Option<PathBuf>,
     /// Every client files to any bureau.
     pub any_bureau: bool,
     /// Every client runs on a virtual machine.
@@ -51,6 +54,7 @@ impl Default for Options {
             short: false,
             duration_s: None,
             pings: None,
+            relays: None,
             any_bureau: false,
             all_virtual: false,
             not_steady: false,
@@ -90,6 +94,15 @@ pub const BUILT_IN: &[Recipe] = &[
     recipe("fenwater-unthrottled", [120.0, 10.0], fenwater::unthrottled, "As fenwater-internet, but no last mile has a rate or stalls").on_pings(),
     recipe("fenwater-no-landmarks", [120.0, 10.0], fenwater::without_landmarks, "No landmark to go around by"),
     recipe("fenwater-hour", [3600.0, 20.0], fenwater::hour, "An hour, losing both leaders and 5% of the relays at once"),
+    recipe("peak", [40.0, 10.0], peak::calm, "A calm day at full load, with 3,000 region sets"),
+    recipe("peak-cold", [90.0, 20.0], peak::cold, "Every client has just started, and may send to any bureau"),
+    recipe("peak-echo", [40.0, 10.0], peak::echo, "Half the clients are timed by echo"),
+    recipe("peak-burst", [60.0, 20.0], peak::burst, "Four times the load for a quarter of the time"),
+    recipe("peak-double", [60.0, 20.0], peak::double, "Twice the load, for good"),
+    recipe("peak-site", [60.0, 20.0], peak::site, "Frankfurt is lost, with its relays, landmark, replicas and planner"),
+    recipe("peak-deaths", [60.0, 20.0], peak::deaths, "Large relays, landmarks and a site's relays die in turn"),
+    recipe("peak-exodus", [60.0, 20.0], peak::exodus, "A fifth of the relays leave at once"),
+    recipe("peak-return", [60.0, 20.0], peak::comeback, "A country's clients come back after up to an hour offline"),
     recipe("deaths", [120.0, 24.0], setbacks::deaths, "Large relays, landmarks, a site, a bureau's instance and the leaders die in turn"),
     recipe("outages", [120.0, 36.0], setbacks::outages, "Routes get longer, the log's leader is partly cut off, and a shard is down"),
     recipe("storms", [180.0, 45.0], setbacks::storms, "Everything freezes, the load bursts to 8 times, and the directory is down"),

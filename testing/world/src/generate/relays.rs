@@ -1,11 +1,14 @@
 //! Volunteers' relays: crowded into a few hosting cities as Tor's are, very uneven in capacity, and some hostile.
 
-use alibi_atlas::{Outline, cities};
-use rand::seq::SliceRandom;
+use std::path::Path;
+
+use alibi_atlas::{Outline, cities, countries_at};
+use rand::seq::{IndexedRandom, SliceRandom};
 use strum::IntoEnumIterator;
 
 use super::builder::{Builder, Urn, cities_of, countries};
-use crate::{Action, Behaviour, Countries, Country, Place, Relay};
+use crate::table::{self, Tabular};
+use crate::{Action, Behaviour, Countries, Country, Place, Relay, WorldError};
 
 const AT_FULL_SCALE: f64 = 6_000.0;
 const FEWEST: usize = 12;
@@ -65,6 +68,23 @@ const HUBS: [&str; 10] = [
     "Montréal",
 ];
 
+/// A row of a table such as Tor publishes. Its bandwidth is taken for packets a second.
+#[derive(Clone, Copy)]
+pub(super) struct RealRelay(Place, f64);
+
+impl Tabular for RealRelay {
+    const COLUMNS: &str = "lat,lon,bandwidth";
+    const REQUIRED: usize = 3;
+    const ALLOWS_OTHERS: bool = true;
+}
+
+impl RealRelay {
+    pub fn read(path: &Path) -> Result<Vec<Self>, WorldError> {
+        let all = table::read(path, |row| Ok(Self(row.place()?, row.needed("bandwidth", 0.0..=1e9)?)))?;
+        if all.is_empty() { Err(WorldError::in_file(path, "it lists no relay")) } else { Ok(all) }
+    }
+}
+
 impl Builder {
     pub fn add_relays(&mut self) {
         self.add_relays_with(|builder| {
@@ -94,7 +114,10 @@ impl Builder {
             let city = *cities.draw(self);
             let town = self.chance(IN_TOWNS).then(|| self.near(city, 15.0..150.0));
             let place = town.filter(|&town| Outline::of(*country).holds(town)).unwrap_or(city);
-            let capacity = draw_capacity(self);
+            let (country, place, capacity) = match self.real_relays.choose(&mut self.rng) {
+                Some(&RealRelay(at, bandwidth)) => (countries_at(at).iter().next().unwrap_or(*country), at, bandwidth),
+                None => (*country, place, draw_capacity(self)),
+            };
             let family = self.chance(IN_FAMILIES).then(|| format!("{country}-{}", families.draw(self)).to_lowercase());
             let relay = self.add_relay(place, capacity * (self.scale / growth));
             if let Some(family) = family {

@@ -15,6 +15,13 @@ const DIRECTORY_DOWN_S: f64 = 45.0;
 pub(super) fn deaths(builder: &mut Builder) {
     fenwater::usual(builder);
     builder.world.settings.infrastructure.endpoint_instances = 3;
+    let [largest, landmarks, site] = doomed_relays(builder);
+    let leaders = vec![Node::Log(Which::Leader), Node::Directory(Which::Leader)];
+    kill_in_turn(builder, &[largest, landmarks, site, vec![Node::Instance(0, 0)], leaders]);
+}
+
+/// The largest twentieth of the relays, the landmarks by the two busiest bureaus, and the largest site's relays.
+pub(super) fn doomed_relays(builder: &mut Builder) -> [Vec<Node>; 3] {
     let (reliable, relays) = (builder.reliable_relays(), &builder.world.relays);
     let mut largest = reliable.clone();
     largest.sort_by_key(|&relay| std::cmp::Reverse(relays[relay].capacity));
@@ -25,16 +32,13 @@ pub(super) fn deaths(builder: &mut Builder) {
 
     builder.add_landmarks();
     let relays = |relays: Vec<usize>| relays.into_iter().map(Node::Relay).collect();
-    let turns: [Vec<Node>; 5] = [
-        relays(largest),
-        (0..2).filter_map(|bureau| builder.landmark_near(bureau)).collect(),
-        relays(site),
-        vec![Node::Instance(0, 0)],
-        vec![Node::Log(Which::Leader), Node::Directory(Which::Leader)],
-    ];
-    let step_s = builder.duration_s() / 6.0;
+    [relays(largest), (0..2).filter_map(|bureau| builder.landmark_near(bureau)).collect(), relays(site)]
+}
+
+pub(super) fn kill_in_turn(builder: &mut Builder, turns: &[Vec<Node>]) {
+    let step_s = builder.duration_s() / (turns.len() + 1) as f64;
     for (at_s, nodes) in builder.beats(step_s, step_s).zip(turns) {
-        nodes.into_iter().for_each(|node| builder.at(at_s, Action::Kill(node)));
+        nodes.iter().for_each(|&node| builder.at(at_s, Action::Kill(node)));
     }
 }
 

@@ -4,7 +4,7 @@ use super::builder::Builder;
 use super::clients::{Crowd, USUAL_CROWD};
 use super::fenwater::{hijacks, unsettle_relays};
 
-const CROWD: Crowd = Crowd { bureaus: 100, particular: 0.25, ..USUAL_CROWD };
+pub(super) const CROWD: Crowd = Crowd { bureaus: 100, particular: 0.25, ..USUAL_CROWD };
 /// Bureaus by their rank in fame, and how long their services take.
 const SLOW_SERVICES_MS: [(usize, f64); 3] = [(8, 200.0), (16, 800.0), (32, 2_000.0)];
 const VIRTUAL: f64 = 0.1;
@@ -13,9 +13,13 @@ const WITH_DOCUMENTS: f64 = 0.002;
 const DOCUMENTS: [(u32, u32); 3] = [(60_000, 200), (200, 60_000), (20_000, 200)];
 
 pub(super) fn uneven(builder: &mut Builder) {
+    with_crowd(builder, &CROWD);
+}
+
+pub(super) fn with_crowd(builder: &mut Builder, crowd: &Crowd) {
     builder.add_relays_with(Builder::tor_like_capacity);
     unsettle_relays(builder);
-    builder.add_crowd(&CROWD);
+    builder.add_crowd(crowd);
     for (rank, service_ms) in SLOW_SERVICES_MS {
         builder.world.endpoints.get_mut(rank).into_iter().for_each(|endpoint| endpoint.service_ms = service_ms);
     }
