@@ -15,6 +15,8 @@ pub enum Vouched {
     Scout(Vec<Entry>, Inclusion),
     Refused(Refusal),
     Forecast(Forecast),
+    Rather(Vec<String>),
+    Later { after_ms: u16 },
 }
 
 impl Vouched {
@@ -42,6 +44,8 @@ impl Vouched {
             }
             Answer::Refused(refusal) => Self::Refused(refusal),
             Answer::Forecast(forecast) => Self::Forecast(forecast),
+            Answer::Rather(bureaus) => Self::Rather(bureaus),
+            Answer::Later { after_ms } => Self::Later { after_ms },
         }
     }
 
@@ -56,6 +60,8 @@ impl Vouched {
             }
             Self::Refused(refusal) => Some(Answer::Refused(refusal)),
             Self::Forecast(forecast) => Some(Answer::Forecast(forecast)),
+            Self::Rather(bureaus) => Some(Answer::Rather(bureaus)),
+            Self::Later { after_ms } => Some(Answer::Later { after_ms }),
         }
     }
 }

@@ -49,7 +49,7 @@ impl Summary {
             None => self.contacts.volunteers.iter().any(|(relay, _)| changed(&relay.key)),
             Some(Answer::Plan(plan)) => plan.relays.iter().any(|relay| changed(&relay.key)),
             Some(Answer::Scout(scouts)) => scouts.iter().any(|scout| changed(&scout.key)),
-            Some(Answer::Refused(_) | Answer::Forecast(_)) => false,
+            Some(Answer::Refused(_) | Answer::Forecast(_) | Answer::Rather(_) | Answer::Later { .. }) => false,
         };
         view.head != self.head
             && (self.kept_until <= now || head.head.anchors_root != view.anchors.root() || names_a_change())

@@ -47,14 +47,12 @@ impl Accounts {
     }
 
     /// Calls one planner, and charges her for its work even if nobody is still waiting for it.
-    pub async fn call(&self, client: PublicKey, node: Node, planner: Peer, ask: Ask) -> Option<Option<Answer>> {
+    pub async fn call(&self, client: PublicKey, node: Node, planner: Peer, ask: Ask) -> Option<Answer> {
         let shares = self.shares.clone();
         let call = tokio::spawn(async move {
-            let reply = node.call(planner, &ask, COST_AWAITED).await.ok()?;
-            Some(reply.map(|(answer, cost)| {
-                shares.charge(client, clock::now(), cost);
-                answer
-            }))
+            let (answer, cost) = node.call(planner, &ask, COST_AWAITED).await.ok()?;
+            shares.charge(client, clock::now(), cost);
+            Some(answer)
         });
         tokio::time::timeout(TIMEOUT, call).await.ok()?.ok()?
     }
@@ -92,12 +90,12 @@ mod tests {
             |_| true,
             move |_, Ask(..)| {
                 let leave = leave.clone();
-                async move { leave.acquire().await.ok().and(ANSWER).map(|it| (it, Duration::from_secs(60))) }
+                async move { (leave.acquire().await.ok().and(ANSWER).unwrap(), Duration::from_secs(60)) }
             },
         );
         let goal = Goal { town: None.into(), endpoint: client, policy: Policy::new([], true) };
         let ask = Ask(Request::new(goal.clone()), crate::Lot::new(&client, &goal.policy));
-        let call = async { accounts.call(client, node.clone(), planner.peer(), ask).await? };
+        let call = accounts.call(client, node.clone(), planner.peer(), ask);
         (accounts.within_share(client, call).await, [node, planner])
     }
 

@@ -11,13 +11,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Alarm, Briefing, Gains, Lot, Report};
 
-/// The reply comes with the CPU time that it took, and is `None` if the planner has too many requests waiting.
+/// The reply comes with the CPU time that it took.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ask(pub Request, pub Lot);
 
 impl Call for Ask {
     const NAME: &str = "planner.plan";
-    type Reply = Option<(Answer, Duration)>;
+    type Reply = (Answer, Duration);
 }
 
 /// The operator's question, whether a planner has read the directory lately.

@@ -3,20 +3,20 @@
 //! A writer stops every planning thread until the slowest has finished, so news is gathered and applied a batch at a
 //! time. Nothing here blocks the threads that serve calls.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use crate::{Demand, Gains, Lot, Map, Planning};
+use crate::{Admission, Demand, Gains, Lot, Map, Planning};
 use alibi_net::clock::cost_of;
 use alibi_proof::Point;
 use alibi_protocol::advice::{Answer, Request};
-use parking_lot::RwLock;
-use tokio::sync::{Semaphore, oneshot};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::oneshot;
 
 const MOST_THREADS: usize = 8;
-/// A request that has waited this long is turned away, so that no plan is made for a caller who has given up.
+/// A request that has waited this long after all is put off, since its client is about to ask again.
 const LONGEST_WAIT: Duration = Duration::from_millis(600);
-const MOST_WAITING_REQUESTS: usize = 8192;
 /// How often news changes the map.
 pub const NEWS_EVERY: Duration = Duration::from_millis(250);
 pub(crate) const MOST_WAITING_NEWS: usize = 4096;
@@ -30,7 +30,10 @@ pub struct Desk {
     map: Arc<RwLock<Map>>,
     news: mpsc::SyncSender<News>,
     threads: rayon::ThreadPool,
-    waiting: Arc<Semaphore>,
+    /// The requests that were admitted, and are not yet answered.
+    waiting: AtomicUsize,
+    admission: Mutex<Admission>,
+    opened: Instant,
 }
 
 impl Desk {
@@ -49,7 +52,9 @@ impl Desk {
             map,
             news,
             threads,
-            waiting: Arc::new(Semaphore::new(MOST_WAITING_REQUESTS)),
+            waiting: AtomicUsize::new(0),
+            admission: Mutex::default(),
+            opened: Instant::now(),
         }))
     }
 
@@ -63,21 +68,28 @@ impl Desk {
         change(&mut self.map.write())
     }
 
-    /// With the CPU time that it took, or `None` if the planner is too busy.
-    pub async fn answer(self: Arc<Self>, request: Request, lot: Lot) -> Option<(Answer, Duration)> {
-        let turn = self.waiting.clone().try_acquire_owned().ok()?;
+    /// With the CPU time that it took.
+    pub async fn answer(self: Arc<Self>, request: Request, lot: Lot) -> (Answer, Duration) {
+        if let Some(later) = self.admission.lock().puts_off(&request, self.waiting_requests(), self.opened.elapsed()) {
+            return (later, Duration::ZERO);
+        }
+        self.waiting.fetch_add(1, Relaxed);
         let ((reply, replied), desk, asked) = (oneshot::channel(), self.clone(), Instant::now());
         self.threads.spawn_fifo(move || {
-            let _turn = turn;
-            if asked.elapsed() < LONGEST_WAIT && !reply.is_closed() {
+            let began = Instant::now();
+            if began - asked < LONGEST_WAIT && !reply.is_closed() {
                 drop(reply.send(cost_of(|| desk.plan(&request, lot))));
+                desk.admission.lock().worked(began.elapsed(), desk.threads.current_num_threads());
             }
+            desk.waiting.fetch_sub(1, Relaxed);
         });
-        replied.await.ok().inspect(|_| metrics::histogram!("alibi_planner_answer_seconds").record(asked.elapsed()))
+        let answer =
+            replied.await.inspect(|_| metrics::histogram!("alibi_planner_answer_seconds").record(asked.elapsed()));
+        answer.unwrap_or((Answer::later(LONGEST_WAIT), Duration::ZERO))
     }
 
     pub fn waiting_requests(&self) -> usize {
-        MOST_WAITING_REQUESTS - self.waiting.available_permits()
+        self.waiting.load(Relaxed)
     }
 
     fn plan(&self, request: &Request, lot: Lot) -> Answer {

@@ -4,6 +4,7 @@
 //! callers split the goals among planners only so that each works out the geometry of its own share.
 
 mod accounts;
+mod admission;
 mod calling;
 mod calls;
 mod desk;
@@ -16,6 +17,7 @@ mod planning;
 #[cfg(test)]
 mod tests;
 
+pub use admission::Admission;
 pub use calls::{GetAlarms, GetGains, ReadsDirectory};
 pub use desk::NEWS_EVERY;
 pub use hub::sample_feedback;

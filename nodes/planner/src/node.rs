@@ -143,14 +143,15 @@ impl Planner {
     }
 }
 
-async fn answer(desk: Arc<Desk>, Ask(request, lot): Ask) -> Option<(Answer, Duration)> {
+async fn answer(desk: Arc<Desk>, Ask(request, lot): Ask) -> (Answer, Duration) {
     let answer = desk.answer(request, lot).await;
-    let kind = match answer.as_ref().map(|(answer, _)| answer) {
-        Some(Answer::Plan(_)) => "plan",
-        Some(Answer::Scout(_)) => "scout",
-        Some(Answer::Refused(_)) => "refused",
-        Some(Answer::Forecast(_)) => "forecast",
-        None => "busy",
+    let kind = match answer.0 {
+        Answer::Plan(_) => "plan",
+        Answer::Scout(_) => "scout",
+        Answer::Refused(_) => "refused",
+        Answer::Forecast(_) => "forecast",
+        Answer::Rather(_) => "other_bureau",
+        Answer::Later { .. } => "busy",
     };
     metrics::counter!("alibi_planner_answers_total", "answer" => kind).increment(1);
     answer

@@ -19,6 +19,9 @@ use crate::{Lot, Report};
 const FEEDBACK_EVERY: Duration = Duration::from_millis(250);
 const MOST_WAITING_FEEDBACK: usize = 16_000;
 
+const TOWN_DEG: f64 = 0.001;
+const NEIGHBOURS_DEG: f64 = 10.0;
+
 /// An instance shares its goals among this many planners at least, so that a dead one's do not all fall on one.
 const FEWEST_OWN: usize = 3;
 /// So many planners share the work of passing news on, while they answer.
@@ -55,7 +58,10 @@ pub fn own_and_others(roster: &Roster, instance: &PublicKey) -> [Vec<Peer>; 2] {
 /// for which it comes first change hands.
 pub fn ranked(goal: &Goal, mut planners: Vec<Peer>) -> Vec<Peer> {
     // The geometry follows the forbidden countries. Her town and her bureau spread a policy that many ask for.
-    let goal = Hash::of("alibi planner goal", &(goal.town.ok_or(goal.endpoint), &goal.policy.never));
+    // That of never-twice follows the landmarks near her, so neighbours share a planner.
+    let cell_deg = if goal.policy.never_twice { NEIGHBOURS_DEG } else { TOWN_DEG };
+    let cell = goal.town.map(|town| [town.lat(), town.lon()].map(|degrees| (degrees / cell_deg).floor() as i32));
+    let goal = Hash::of("alibi planner goal", &(cell.ok_or(goal.endpoint), &goal.policy.never));
     planners.sort_by_cached_key(|planner| Reverse(Hash::of_parts(&[&goal.0, &planner.key.0])));
     planners
 }
@@ -69,7 +75,7 @@ impl Planners {
         Self(shared)
     }
 
-    /// `None` if no planner answers, or the goal's is too busy. The client's key goes no further than this.
+    /// `None` if no planner answers. The client's key goes no further than this.
     pub async fn plan(&self, client: PublicKey, request: &Request) -> Option<Answer> {
         self.0.accounts.within_share(client, self.ask(client, request)).await
     }
@@ -84,7 +90,7 @@ impl Planners {
         let call =
             |planner| self.0.accounts.call(client, self.0.calling.node.clone(), planner, Ask(request.clone(), lot));
         // A busy planner's goals are not passed on: the others would have to work out their geometry anew.
-        self.0.calling.call_by([ranked(&request.goal, own), others], &self.0.for_plans, call).await?
+        self.0.calling.call_by([ranked(&request.goal, own), others], &self.0.for_plans, call).await
     }
 
     /// Queues clients' feedback for every planner. It is dropped if too much is waiting.
@@ -169,7 +175,7 @@ mod tests {
         let mut shares = [0; 4];
         for number in 0..4000 {
             let town = Point::from_degrees(50.0, f64::from(number) / 100.0).ok();
-            let goal = Goal { town: town.into(), endpoint: PublicKey([9; 32]), policy: Policy::new([], true) };
+            let goal = Goal { town: town.into(), endpoint: PublicKey([9; 32]), policy: Policy::new([], false) };
             let (before, after) = (ranked(&goal, four.clone()), ranked(&goal, four[..3].to_vec()));
             shares[usize::from(before[0].key.0[0])] += 1;
             assert_eq!(after[0], before[usize::from(before[0] == four[3])]);

@@ -7,11 +7,14 @@ use alibi_base::{Peer, PublicKey};
 use alibi_directory::{Fault, Finding, View};
 use alibi_earth::NodeId;
 use alibi_lab::parts::Scenery;
-use alibi_planner::{Briefing, Map, NEWS_EVERY, Planning, Report, Settings, own_and_others, ranked, sample_feedback};
+use alibi_planner::{
+    Admission, Briefing, Map, NEWS_EVERY, Planning, Report, Settings, own_and_others, ranked, sample_feedback,
+};
 use alibi_protocol::advice::{Answer, Request, Timing};
 use alibi_records::roster::Roster;
 use alibi_records::snapshot::Entry;
 use alibi_world::{Node, Which};
+use foldhash::HashMap;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rustix::time::{ClockId, clock_gettime};
@@ -25,6 +28,9 @@ const PLANNING: Duration = Duration::from_millis(1);
 
 pub struct Planners {
     members: Vec<(NodeId, Peer)>,
+    /// How long a request keeps a planner from the next, and for each planner when it will have answered all that wait.
+    pace: Duration,
+    desks: HashMap<NodeId, (Admission, Duration)>,
     planning: Planning,
     map: Map,
     view: Arc<View>,
@@ -37,11 +43,13 @@ pub struct Planners {
 }
 
 impl Planners {
-    pub fn new(scenery: &Scenery, random: &mut StdRng) -> Self {
+    pub fn new(scenery: &Scenery, plans_per_s: Option<u32>, random: &mut StdRng) -> Self {
         let ids = scenery.cast.named(Node::Planner(Which::All));
         let (map, view, surveys, feedback, since_tick, starts) = Default::default();
         Self {
             members: ids.into_iter().map(|id| (id, scenery.cast.member(id).peer())).collect(),
+            pace: plans_per_s.map_or(Duration::ZERO, |per_s| Duration::from_secs(1) / per_s.max(1)),
+            desks: HashMap::default(),
             planning: Planning::new(Settings::default()),
             map,
             view,
@@ -77,16 +85,27 @@ impl Planners {
         })?;
         network.count(planner, "requests", 1);
         network.census.call(caller, "planners", planner);
+        let (now, (admission, free_at)) =
+            (Duration::from_nanos(network.queue.now_ns), self.desks.entry(planner).or_default());
+        let queue = free_at.saturating_sub(now);
+        if let Some(later) = admission.puts_off(request, queue.div_duration_f32(self.pace) as usize, now) {
+            network.count(planner, "turns given", 1);
+            return Some((time, later));
+        }
+        *free_at = now + queue + self.pace;
+        admission.worked(self.pace, 1);
         let (answer, cpu_us) = timed(|| self.planning.answer(&self.map, request, &mut self.random));
         let [kind, cost] = match answer {
             Answer::Plan(_) => ["plans", "µs on plans"],
             Answer::Scout(_) => ["lists of scouts", "µs on lists of scouts"],
             Answer::Refused(_) => ["refusals", "µs on refusals"],
             Answer::Forecast(_) => ["forecasts", "µs on forecasts"],
+            Answer::Rather(_) => ["other bureaus", "µs on other bureaus"],
+            Answer::Later { .. } => unreachable!("it was admitted"),
         };
         network.count(planner, kind, 1);
         network.count(planner, cost, cpu_us);
-        Some((time + PLANNING, answer))
+        Some((time + queue + PLANNING, answer))
     }
 
     pub fn can_hear(&self, caller: NodeId, hosts: &[Host], network: &mut Network) -> bool {

@@ -68,6 +68,8 @@ impl Program {
 pub struct Simulation<'a> {
     pub scenery: &'a Scenery,
     pub timeline: Timeline,
+    ramp: Duration,
+    settling: Duration,
     pub network: Network,
     pub random: StdRng,
     pub recorder: Recorder<'a>,
@@ -102,7 +104,8 @@ impl<'a> Simulation<'a> {
     pub fn new(scenery: &'a Scenery, courier: Courier, transit: Transit, mut recorder: Recorder<'a>) -> Self {
         let (world, nodes) = (&scenery.world, scenery.cast.members.len());
         let mut random = StdRng::seed_from_u64(world.settings.seed);
-        let timeline = Timeline::through(nanos(UPTIME + OPENING + RAMP + SETTLING), -world.settings.warmup_s);
+        let [ramp, settling] = if transit.at_once { Default::default() } else { [RAMP, SETTLING] };
+        let timeline = Timeline::through(nanos(UPTIME + OPENING + ramp + settling), -world.settings.warmup_s);
         recorder.timeline = timeline;
         let scored_ns = timeline.raw_ns(0.0)..timeline.raw_ns(world.settings.duration_s);
         let home = |index: usize| {
@@ -116,6 +119,8 @@ impl<'a> Simulation<'a> {
         Self {
             scenery,
             timeline,
+            ramp,
+            settling,
             network: Network {
                 queue: Queue::new(nanos(UPTIME)),
                 courier,
@@ -134,7 +139,7 @@ impl<'a> Simulation<'a> {
             programs: (0..nodes).map(|_| None).collect(),
             directory: Directory::new(scenery),
             log: Log::new(scenery),
-            planners: Planners::new(scenery, &mut random),
+            planners: Planners::new(scenery, transit.plans_per_s, &mut random),
             claimed: world.relays.iter().map(|relay| relay.claimed).collect(),
             deposed: HashMap::default(),
             frozen: Vec::new(),
@@ -161,10 +166,10 @@ impl<'a> Simulation<'a> {
         let entries = &self.directory.view.entries;
         self.contacts = (0..CONTACT_LISTS).map(|salt| Arc::new(Contacts::sample(entries.values(), salt))).collect();
         for client in 0..clients {
-            let wait = RAMP.mul_f64(client as f64 / clients as f64);
+            let wait = self.ramp.mul_f64(client as f64 / clients as f64);
             self.network.queue.after(wait, Due::Start(scenery.cast.client(client)));
         }
-        self.run_for(RAMP + SETTLING);
+        self.run_for(self.ramp + self.settling);
 
         Cue::all(&scenery.world).into_iter().for_each(|cue| {
             self.network.queue.at(self.timeline.raw_ns(cue.at_s), Due::Cue(cue));

@@ -16,6 +16,12 @@ pub struct Transit {
     /// As if on a machine that carries at most this many packets a second in the scored time, and queues the rest
     #[arg(long, value_name = "N")]
     pub packets_per_s: Option<u32>,
+    /// As if each planner could answer at most this many requests a second
+    #[arg(long, value_name = "N")]
+    pub plans_per_s: Option<u32>,
+    /// Start all clients in the moment in which their load begins, as soon as the network is up
+    #[arg(long)]
+    pub at_once: bool,
 }
 
 pub struct Tunnels {

@@ -204,7 +204,7 @@ fn tunnels_between_hosts_make_replies_late_and_no_proof_false() {
     let [near, far] = [Some(-1.0), None].map(|transit_until_s| {
         let findings = alibi_sim::simulate_split(
             &world,
-            Transit { transit_us: 4_000, transit_until_s, packets_per_s: None },
+            Transit { transit_us: 4_000, transit_until_s, ..Transit::default() },
             None,
         )
         .unwrap();

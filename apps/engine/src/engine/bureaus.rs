@@ -11,7 +11,6 @@ use alibi_records::snapshot::Entry;
 
 use super::state::Core;
 use crate::Bureaus;
-use crate::attempt::Attempt;
 use crate::routing::chooser::Choice;
 use crate::routing::circuit::{Circuit, Role};
 use crate::routing::dial;
@@ -34,13 +33,15 @@ macro_rules! errand {
         Errand {
             now: $now,
             current: $core.progress.goal().map(|goal| goal.endpoint).or($core.streams.at($now)),
-            request: $core.offers.waiting.front().map(|Attempt { offer, .. }| &offer.request),
+            request: $core.offers.waiting.front().map(|attempt| &attempt.offer.request),
             has_streams: $core.streams.at($now).is_some(),
             awaits_reply: $core.circuits.have_flights()
                 || $core.offers.waiting.iter().any(|attempt| attempt.earlier.is_some()),
         }
     };
 }
+
+pub(super) use errand;
 
 impl Core {
     /// From now on, nothing goes to any bureau but this.
@@ -62,7 +63,7 @@ impl Core {
 
     /// The instances to try, the most promising first.
     pub(super) fn ranked_bureaus(&self, now: Stamp) -> Vec<PublicKey> {
-        self.prospects.ranked(errand!(self, now)).iter().map(|bureau| bureau.peer.key).collect()
+        self.prospects.ranked_keys(errand!(self, now))
     }
 
     /// Turns to the most promising instance, between two tries at a circuit or if the one in hand will not do.
@@ -79,8 +80,8 @@ impl Core {
         let is_between_tries = matches!(self.progress.activity, Activity::Free | Activity::Until(_))
             && !self.circuits.iter().any(Circuit::is_chosen);
         if is_between_tries || !is_allowed || self.prospects.lacks_service(errand!(self, turn.now)) {
-            match self.ranked_bureaus(turn.now).first() {
-                Some(&best) if best != current => _ = self.turn_to(best, turn),
+            match self.prospects.best(errand!(self, turn.now)) {
+                Some(best) if best != current => _ = self.turn_to(best, turn),
                 _ => {}
             }
         }
@@ -130,6 +131,11 @@ impl Core {
         if answer.is_none() && self.seeks_planner_elsewhere(turn) {
             return;
         }
+        if let Some(Answer::Later { after_ms }) = answer
+            && self.forecast_step().is_some()
+        {
+            return self.progress.enter(Activity::Until(turn.now + Duration::from_millis(after_ms.into())));
+        }
         // An unlisted instance is passed over as usual.
         let is_unlisted = matches!(&answer, Some(Answer::Refused(refusal)) if refusal.cause == Cause::UnknownEndpoint);
         if self.forecast_step().is_some() && !is_unlisted {
@@ -155,8 +161,10 @@ impl Core {
             }
             other => other,
         };
-        if let (Some(Answer::Plan(plan)), Some(current)) = (&answer, errand.current) {
-            self.prospects.planned(current, plan);
+        match (&answer, errand.current) {
+            (Some(Answer::Plan(plan)), Some(current)) => self.prospects.planned(current, plan),
+            (Some(Answer::Rather(bureaus)), _) => self.prospects.advised(bureaus),
+            _ => {}
         }
         self.progress.chooser().into_iter().for_each(|chooser| chooser.answered(turn.now, answer.clone(), standpoint));
     }

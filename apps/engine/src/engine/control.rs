@@ -7,11 +7,13 @@ use alibi_onion::LinkId;
 use alibi_protocol::Up;
 use alibi_records::receipts::Link;
 
+use super::bureaus::errand;
 use super::state::{Core, Phase};
 use crate::congestion::traffic::SET_UP_CELLS;
 use crate::routing::circuit::{Circuit, Role};
 use crate::routing::dial::Call;
 use crate::routing::progress::Activity;
+use crate::routing::prospects::Errand;
 use crate::turn::Turn;
 
 /// Feedback waits this long for a cell to ride on.
@@ -39,7 +41,7 @@ macro_rules! call {
 impl Core {
     /// Dials while no circuit is open, and otherwise closes those that are of no more use.
     pub(super) fn keep_control(&mut self, turn: &mut Turn) {
-        let Some(control) = self.control() else { return self.dial(&self.ranked_bureaus(turn.now), turn) };
+        let Some(control) = self.control() else { return self.dial(None, turn) };
         self.send_feedback(turn);
         let contacts_due = *self.dialer.contacts_due.get_or_insert(turn.now);
         self.dialer.stale |= turn.reached(contacts_due + CONTACTS_LIFE);
@@ -59,14 +61,14 @@ impl Core {
                 self.renewal.is_doubted || has_failed || matches!(self.progress.activity, Activity::Asking { .. });
             // A slow log or planner makes it seem silent too, until its first probe is back.
             if is_needed && turn.reached(since + self.circuits[control].wire.timeout() + self.traffic.lateness.get()) {
-                self.dial(&self.ranked_bureaus(turn.now), turn);
+                self.dial(None, turn);
             } else {
                 self.try_tcp(turn);
             }
             return;
         }
         if self.renewal.gives_none(self.circuits[control].endpoint) && !self.others_to_ask(turn.now).is_empty() {
-            return self.dial(&self.others_to_ask(turn.now), turn);
+            return self.dial(Some(&self.others_to_ask(turn.now)), turn);
         }
         if self.renewal.gives_none(self.circuits[control].endpoint) {
             self.seek_successor(control, turn);
@@ -90,7 +92,7 @@ impl Core {
 
     /// Her instance may give no lease because it was revoked, and then it never names the one that has replaced it.
     fn seek_successor(&mut self, control: LinkId, turn: &mut Turn) {
-        let (call, circuit) = (call!(self, &[]), &self.circuits[control]);
+        let (call, circuit) = (call!(self, &Vec::new), &self.circuits[control]);
         let link = circuit.link();
         if let Some(route) = self.dialer.search(&call, circuit.entry, link, turn) {
             self.call(&route, link, turn);
@@ -100,24 +102,27 @@ impl Core {
     pub(super) fn try_tcp(&mut self, turn: &mut Turn) {
         let is_silent = |control| self.circuits[control].health.is_silent();
         if self.way.link() == Link::Udp && self.way.doubts_udp(turn) && self.control().is_some_and(is_silent) {
-            self.dial_by(Link::Tcp, &self.ranked_bureaus(turn.now), turn);
+            self.dial_by(Link::Tcp, None, turn);
         }
     }
 
-    fn dial(&mut self, bureaus: &[PublicKey], turn: &mut Turn) {
+    /// Dials one of these, or else of all that she may send to.
+    fn dial(&mut self, bureaus: Option<&[PublicKey]>, turn: &mut Turn) {
         if self.way.doubts_udp(turn) || turn.shared.has_tcp && self.dialer.asks_in_vain(turn.now) {
             self.dial_by(Link::Tcp, bureaus, turn);
         }
         self.dial_by(Link::Udp, bureaus, turn);
     }
 
-    fn dial_by(&mut self, link: Link, bureaus: &[PublicKey], turn: &mut Turn) {
+    fn dial_by(&mut self, link: Link, bureaus: Option<&[PublicKey]>, turn: &mut Turn) {
         if !self.traffic.may_set_up(turn) {
             return;
         }
         let racing =
             self.circuits.iter().filter(|it| it.role == Role::Spare && it.link() == link).map(|it| &it.relays[..]);
-        let call = call!(self, bureaus);
+        let errand = errand!(self, turn.now);
+        let ranked = || bureaus.map_or_else(|| self.prospects.ranked_keys(errand), <[_]>::to_vec);
+        let call = call!(self, &ranked);
         // A client that asks for nothing has no use for the network.
         let needed = call.policy.check().is_ok() || !self.outbox.is_empty();
         if needed

@@ -15,6 +15,7 @@ use alibi_proof::{Borders, LEAST_RELAYS, Point, Policy};
 use alibi_protocol::{Bureau, Contact, Contacts, Dismissal, Operators, advice};
 use alibi_records::receipts::Link;
 use alibi_records::snapshot::Entry;
+use foldhash::{HashMap, HashSet};
 use rand::Rng;
 
 use super::roll_call::RollCall;
@@ -51,8 +52,8 @@ pub struct Call<'a> {
     /// With no town given, relays near the bureau are taken.
     pub from: Option<Point>,
     pub policy: &'a Policy,
-    /// The instances that she may send to, the most promising first.
-    pub bureaus: &'a [PublicKey],
+    /// The instances that she may send to, the most promising first. Most turns dial none, and need not know.
+    pub bureaus: &'a dyn Fn() -> Vec<PublicKey>,
     pub ipv6_only: bool,
     pub suspects: Option<&'a Suspects>,
     /// The newest snapshot that she has used, or 0.
@@ -113,6 +114,8 @@ impl Lane {
 pub struct Dialer {
     invited: Arc<Contacts>,
     cached: Option<Contacts>,
+    /// The places in her invitation of the instances that the cached contacts lack.
+    only_invited: Vec<u16>,
     hidden_from: Option<Hiding>,
     /// The volunteers outside that policy's regions. No packet goes to any other relay.
     doors: Vec<Contact>,
@@ -161,6 +164,7 @@ impl Dialer {
         let bureaus = cached.iter().flat_map(|cached| &cached.bureaus).chain(&invited.bureaus);
         let mut dialer = Self {
             names: bureaus.map(|bureau| bureau.name.clone()).collect(),
+            only_invited: only_invited(&invited, cached.as_ref()),
             invited,
             cached,
             hidden_from,
@@ -230,6 +234,7 @@ impl Dialer {
 
     pub fn cache(&mut self, contacts: Contacts) {
         self.names.extend(contacts.bureaus.iter().map(|bureau| bureau.name.clone()));
+        self.only_invited = only_invited(&self.invited, Some(&contacts));
         (self.cached, self.nowhere_to_go) = (Some(contacts), None);
         self.find_doors();
         (self.stale, self.is_current) = (false, true);
@@ -263,9 +268,8 @@ impl Dialer {
 
     /// Every known instance of every bureau, the latest word on each first.
     pub fn bureaus(&self) -> impl Iterator<Item = &Bureau> {
-        let cached = self.cached.as_ref().map_or(&[][..], |cached| &cached.bureaus);
-        let is_new = move |bureau: &&Bureau| cached.iter().all(|known| known.peer.key != bureau.peer.key);
-        cached.iter().chain(self.invited.bureaus.iter().filter(is_new))
+        let invited = self.only_invited.iter().map(|&place| &self.invited.bureaus[usize::from(place)]);
+        self.cached.iter().flat_map(|cached| &cached.bureaus).chain(invited)
     }
 
     /// Gives another circuit time to open first, unless dialling has begun.
@@ -331,19 +335,20 @@ impl Dialer {
         if !is_due && found.is_none() {
             return None;
         }
-        let first = call.bureaus.first().and_then(|key| self.bureaus().find(|bureau| bureau.peer.key == *key));
+        let ranked = (call.bureaus)();
+        let first = ranked.first().and_then(|key| self.bureaus().find(|bureau| bureau.peer.key == *key));
         let way_m = call.from.zip(first).map_or(0.0, |(from, to)| from.approx_distance_m(to.place.centre));
         let stagger = (self.stagger + STAGGER_PER_KM.mul_f64(way_m / 1e3)) * link.first_rtts();
         let lane = &mut self.lanes[link as usize];
         (lane.next_at, lane.last_dialled) = (turn.back_off(stagger, lane.attempts as u32, LONGEST_WAIT), turn.now);
         lane.attempts += 1;
         self.calling_since.get_or_insert(turn.now);
-        let hers = self.bureaus().filter(|bureau| call.bureaus.contains(&bureau.peer.key));
+        let hers = self.bureaus().filter(|bureau| ranked.contains(&bureau.peer.key));
         self.nowhere_to_go = why_forbidden(self.bureaus(), call.policy)
             .map(|of_all| why_forbidden(hers, call.policy).unwrap_or(of_all).into());
         self.stale |= found.is_some();
         let lane = &self.lanes[link as usize];
-        let bureau = found.as_ref().or_else(|| self.destination(call, lane.attempts))?;
+        let bureau = found.as_ref().or_else(|| self.destination(&ranked, call.policy, lane.attempts))?;
         let (relays, endpoint) = (self.draw(call, lane, bureau, &mut turn.shared.random)?, bureau.peer);
         Some(self.lanes[link as usize].take(relays, endpoint))
     }
@@ -366,23 +371,28 @@ impl Dialer {
     }
 
     /// The instance for this attempt. Bureaus take turns, since all the instances of one may have died together.
-    fn destination(&self, call: &Call, attempts: usize) -> Option<&Bureau> {
-        let find = |key: &PublicKey| self.bureaus().find(|bureau| bureau.peer.key == *key);
-        let mut wanted = Vec::from_iter(call.bureaus.iter().filter_map(find));
-        let mut others = Vec::from_iter(self.bureaus().filter(|bureau| !call.bureaus.contains(&bureau.peer.key)));
-        [&mut wanted, &mut others].into_iter().for_each(|list| list.retain(|it| !is_forbidden(it, call.policy)));
+    fn destination(&self, ranked: &[PublicKey], policy: &Policy, attempts: usize) -> Option<&Bureau> {
+        let ranks: HashMap<&PublicKey, usize> = ranked.iter().zip(0..).collect();
+        let (mut wanted, others): (Vec<_>, Vec<_>) = self.bureaus().partition(|it| ranks.contains_key(&it.peer.key));
+        wanted.sort_by_cached_key(|it| ranks[&it.peer.key]);
+        let is_allowed = |bureau: &&Bureau| !is_forbidden(bureau, policy);
         let (mut bureaus, turn) = match attempts / ELSEWHERE_EVERY {
-            _ if wanted.is_empty() => (others, attempts - 1),
-            _ if others.is_empty() => (wanted, attempts - 1),
+            _ if !wanted.iter().any(is_allowed) => (others, attempts - 1),
+            _ if !others.iter().any(is_allowed) => (wanted, attempts - 1),
             round if attempts.is_multiple_of(ELSEWHERE_EVERY) => (others, round - 1),
             round => (wanted, attempts - 1 - round),
         };
-        let is_listed = |key| self.cached.iter().all(|cached| cached.bureaus.iter().any(|it| it.peer.key == key));
-        let mut taken = foldhash::HashMap::<&str, usize>::default();
+        let unlisted = self.only_invited.iter().filter(|_| self.cached.is_some());
+        let unlisted = HashSet::from_iter(unlisted.map(|&place| self.invited.bureaus[usize::from(place)].peer.key));
+        let mut taken = HashMap::<&str, usize>::default();
         bureaus.sort_by_cached_key(|bureau| {
-            (!is_listed(bureau.peer.key), *taken.entry(&bureau.name).and_modify(|count| *count += 1).or_default())
+            (
+                unlisted.contains(&bureau.peer.key),
+                *taken.entry(&bureau.name).and_modify(|count| *count += 1).or_default(),
+            )
         });
-        bureaus.get(turn.checked_rem(bureaus.len())?).copied()
+        let allowed = Vec::from_iter(bureaus.into_iter().filter(is_allowed).take(turn + 1));
+        allowed.get(turn.checked_rem(allowed.len())?).copied()
     }
 
     /// Three relays that lie near the way, in order along it. If fewer are known, the last of them is used again.
@@ -516,6 +526,11 @@ impl Dialer {
     }
 }
 
+fn only_invited(invited: &Contacts, cached: Option<&Contacts>) -> Vec<u16> {
+    let known = HashSet::from_iter(cached.iter().flat_map(|cached| &cached.bureaus).map(|bureau| bureau.peer.key));
+    invited.bureaus.iter().zip(0..).filter(|(bureau, _)| !known.contains(&bureau.peer.key)).map(|it| it.1).collect()
+}
+
 /// An instance that is new to her, if a volunteer has just named one.
 fn find_bureau(
     calls: &mut RollCall,
@@ -586,8 +601,7 @@ mod tests {
         let policy = &Policy::new(["KE".parse().unwrap()], false);
         let contacts = Contacts { bureaus: known.to_vec(), ..Contacts::naming([].iter()) };
         let dialer = Dialer::new(contacts.into(), None, None, STAGGER);
-        let call = Call { from: None, policy, bureaus, ipv6_only: false, suspects: None, newest_used: 0 };
-        (1..20).map(|attempts| dialer.destination(&call, attempts).cloned()).collect()
+        (1..20).map(|attempts| dialer.destination(bureaus, policy, attempts).cloned()).collect()
     }
 
     #[test]

@@ -108,7 +108,7 @@ impl Knock {
             let call = Call {
                 from: None,
                 policy: &self.policy,
-                bureaus: &[],
+                bureaus: &Vec::new,
                 ipv6_only: self.ipv6_only,
                 suspects: None,
                 newest_used: 0,

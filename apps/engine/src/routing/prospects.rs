@@ -9,13 +9,15 @@
 //!
 //! One that an earlier command has just left, since it was silent, slow or ailing, starts with a lower score.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::sync::LazyLock;
 use std::time::Duration;
 
-use alibi_base::{Hash, Peer, PublicKey, Stamp};
-use alibi_proof::{Borders, Disc, Point, Policy, Terms};
+use alibi_base::{Hash, InUse, Peer, PublicKey, Stamp};
+use alibi_proof::{AtLeast, Borders, Country, Disc, Point, Policy, Reason, Stage};
 use alibi_protocol::Bureau;
-use alibi_protocol::advice::{Cause, Plan, Refusal};
+use alibi_protocol::advice::{APART_KM, Cause, Plan, Refusal};
 use alibi_protocol::service::{Failure, Reply, Request, ServiceList, Step, UPLOAD_PORT};
 use alibi_records::receipts::Session;
 
@@ -23,6 +25,8 @@ use crate::attempt::PATIENCE;
 
 /// Slack that even a mobile link's jitter seldom uses up.
 const AMPLE_US: f32 = 25_000.0;
+/// Slack that is worth a try, before she looks for more.
+const ENOUGH_US: f32 = 3_500.0;
 /// Each client likes each instance up to this much better, for no reason.
 const WHIM_US: f32 = 2_000.0;
 /// Another must be this much better than the one in hand, since moving costs a plan.
@@ -33,6 +37,7 @@ const PROVED_PER_FAILURE: f32 = 10.0;
 /// What a round trip on the Internet usually takes: for each kilometre between its ends, and for each end.
 const USUAL_US_PER_KM: f32 = 18.0;
 const USUAL_END_US: f32 = 4_000.0;
+const KEPT_GAPS: usize = 65_536;
 /// How long one that was refused or silent is passed over, unless every other is too.
 const PASSED_FOR: Duration = Duration::from_secs(30);
 /// How long later commands remember one that she has left.
@@ -44,6 +49,10 @@ const ANSWERS_KEPT: usize = 64;
 #[derive(Default)]
 pub struct Prospects {
     all: Vec<Prospect>,
+    /// The place of the one that was looked up last. Each turn looks for the one in hand.
+    latest: Cell<usize>,
+    /// Whether any has ever been sought.
+    has_sought: bool,
     /// The one in hand has been compared with the rest, and stays until a circuit to it fails.
     settled: bool,
     /// Until when the latest instance that she left for its silence is passed over.
@@ -202,7 +211,9 @@ impl Prospects {
     /// Of a bureau's instances, she likes best the one in her slot. Her shard is picked the same way, so each instance
     /// sends to few shards, and its batches stay large however many there are of both.
     fn favour_own_instances(&mut self, client: &PublicKey) {
-        self.all.sort_by_cached_key(|it| (it.bureau.name.clone(), it.bureau.peer.key));
+        self.all.sort_by(|Prospect { bureau: one, .. }, Prospect { bureau: other, .. }| {
+            (&one.name, one.peer.key).cmp(&(&other.name, other.peer.key))
+        });
         for instances in self.all.chunk_by_mut(|one, other| one.bureau.name == other.bureau.name) {
             let own = Session::slot(client, instances.len());
             for other in 0..instances.len() {
@@ -218,12 +229,17 @@ impl Prospects {
         self.all.len()
     }
 
+    fn place_of(&self, key: PublicKey) -> Option<usize> {
+        let is_it = |&place: &usize| self.all.get(place).is_some_and(|it| it.bureau.peer.key == key);
+        [self.latest.get()].into_iter().chain(0..self.all.len()).find(is_it).inspect(|&place| self.latest.set(place))
+    }
+
     fn get(&self, key: PublicKey) -> Option<&Prospect> {
-        self.all.iter().find(|prospect| prospect.bureau.peer.key == key)
+        self.place_of(key).map(|place| &self.all[place])
     }
 
     fn get_mut(&mut self, key: PublicKey) -> Option<&mut Prospect> {
-        self.all.iter_mut().find(|prospect| prospect.bureau.peer.key == key)
+        self.place_of(key).map(|place| &mut self.all[place])
     }
 
     pub fn name(&self, key: PublicKey) -> Option<&str> {
@@ -262,13 +278,22 @@ impl Prospects {
         if let Some(may_have) = it.may_have(request) {
             return may_have;
         }
-        let kin = || self.all.iter().filter(|kin| kin.bureau.name == it.bureau.name).flat_map(|kin| &kin.services);
+        if it.passed_until <= errand.now {
+            return true;
+        }
+        let kin = || {
+            self.all
+                .iter()
+                .filter(|kin| kin.services.is_some())
+                .filter(|kin| kin.bureau.name == it.bureau.name)
+                .flat_map(|kin| &kin.services)
+        };
         let is_spoken_for = kin().next().is_some();
         let is_unlisted = it.refusal.as_ref().is_some_and(|refusal| refusal.cause == Cause::UnknownEndpoint);
         let is_programs =
             matches!(request, Request::Stream { step: Step::Open { port, .. }, .. } if *port != UPLOAD_PORT);
         let is_likely = kin().any(|services| services.may_serve(request)) || !(is_spoken_for || is_programs);
-        it.passed_until <= errand.now || is_likely && !is_unlisted
+        is_likely && !is_unlisted
     }
 
     /// Those that the errand allows. If none has the service, any will do to say so.
@@ -316,27 +341,45 @@ impl Prospects {
 
     /// The most promising first.
     pub fn ranked(&self, errand: Errand) -> Vec<&Bureau> {
-        let stays = self.settled || errand.has_streams || errand.awaits_reply;
-        let rank = |it: &Prospect| {
-            let (is_current, is_passed) = (Some(it.bureau.peer.key) == errand.current, errand.now < it.passed_until);
-            let score_us = it.score_us() + if is_current { LOYALTY_US } else { 0.0 };
-            // Whether to leave the current one for that is up to `refuge`.
-            let is_shunned = !is_current && it.ailing.contains(&errand.now);
-            (is_passed, is_shunned, !(is_current && (stays || is_passed)), (-score_us * 1e3) as i64)
-        };
         let mut ranked: Vec<_> = self.eligible(errand).collect();
-        ranked.sort_by_key(|it| rank(it));
+        ranked.sort_by_cached_key(|it| self.rank(it, errand));
         ranked.into_iter().map(|it| &it.bureau).collect()
     }
 
-    /// A plan for one instance holds for the others in its place.
+    pub fn ranked_keys(&self, errand: Errand) -> Vec<PublicKey> {
+        self.ranked(errand).iter().map(|bureau| bureau.peer.key).collect()
+    }
+
+    pub fn best(&self, errand: Errand) -> Option<PublicKey> {
+        self.eligible(errand).min_by_key(|it| self.rank(it, errand)).map(|it| it.bureau.peer.key)
+    }
+
+    fn rank(&self, it: &Prospect, errand: Errand) -> impl Ord + use<> {
+        let stays = self.settled || errand.has_streams || errand.awaits_reply;
+        let (is_current, is_passed) = (Some(it.bureau.peer.key) == errand.current, errand.now < it.passed_until);
+        let score_us = it.score_us() + if is_current { LOYALTY_US } else { 0.0 };
+        // Whether to leave the current one for that is up to `refuge`.
+        let is_shunned = !is_current && it.ailing.contains(&errand.now);
+        (is_passed, is_shunned, !(is_current && (stays || is_passed)), (-score_us * 1e3) as i64)
+    }
+
+    /// A plan for one instance holds for the others in its place. Each further plan costs the network as much as the
+    /// first, so she keeps one that will do until it fails.
     pub fn planned(&mut self, key: PublicKey, plan: &Plan) {
         let Some((place, again)) = self.get(key).map(|it| (it.bureau.place, it.planned)) else { return };
         let slack_us = plan.routes.iter().map(|route| route.slack_us).max().unwrap_or(0) as f32;
         for it in self.all.iter_mut().filter(|it| it.bureau.place == place) {
             (it.slack_us, it.planned, it.refusal) = (slack_us, true, None);
         }
-        self.settled = again;
+        self.settled = again || slack_us >= ENOUGH_US && self.all.iter().all(|it| it.failures <= 1.0);
+    }
+
+    /// Takes a planner's word that these are better than the one in hand, and so than all that she guessed to be worse.
+    pub fn advised(&mut self, bureaus: &[String]) {
+        for it in self.all.iter_mut().filter(|it| !it.planned) {
+            it.slack_us = if bureaus.contains(&it.bureau.name) { AMPLE_US / 2.0 } else { it.slack_us.min(0.0) };
+        }
+        self.settled = false;
     }
 
     /// Takes a refusal for the current one. Returns what to tell her, unless another is worth trying first.
@@ -352,17 +395,27 @@ impl Prospects {
         let Some(current) = current.filter(|_| is_its_own || !is_general && !errand.has_streams) else {
             return Some(refusal);
         };
-        // A planner names the other bureaus that would work, so unless its list is full, the rest would not.
+        // A planner names the best of the other bureaus that would work. Only if its list is full, and has some that she cannot
+        // use, might the rest do better. Asking for each of them costs a plan.
+        let is_eligible = |name: &String| self.eligible(errand).any(|it| it.bureau.name == *name);
         let is_whole_list =
-            refusal.bureaus.len() < Refusal::MOST_BUREAUS && !is_its_own && refusal.cause != Cause::Busy;
+            !is_its_own && (refusal.bureaus.len() < Refusal::MOST_BUREAUS || refusal.bureaus.iter().all(is_eligible));
+        // Each new ping may change the list, so it could lead her on through them all.
+        let has_refused = |it: &Prospect| it.refusal.is_some() && errand.now < it.passed_until;
+        let bureaus = self.all.chunk_by(|one, other| one.bureau.name == other.bureau.name);
+        let is_enough =
+            is_whole_list && bureaus.filter(|it| it.iter().any(has_refused)).count() > Refusal::MOST_BUREAUS;
         for it in &mut self.all {
-            let is_named = refusal.bureaus.contains(&it.bureau.name);
+            let is_named = !is_enough && refusal.bureaus.contains(&it.bureau.name);
             if it.bureau == current || it.bureau.place == current.place && !is_its_own {
                 (it.passed_until, it.refusal) = (errand.now + PASSED_FOR, Some(refusal.clone()));
                 it.slack_us =
                     if is_its_own || refusal.cause == Cause::Busy { it.slack_us } else { it.slack_us.min(0.0) };
             } else if is_named && !it.planned {
                 it.slack_us = it.slack_us.max(AMPLE_US / 2.0);
+                if it.refusal.is_none() && it.silences == 0 {
+                    it.passed_until = Stamp::default();
+                }
             } else if is_whole_list && !it.planned {
                 it.passed_until = errand.now + PASSED_FOR;
             }
@@ -407,6 +460,7 @@ impl Prospects {
         let known = || self.all.iter().flat_map(|it| &it.services);
         let is_lacked =
             errand.request.is_some_and(|request| known().map(|it| it.may_serve(request)).max() == Some(false));
+        self.has_sought |= is_lacked;
         let Some(it) = self.get_mut(key) else { return false };
         it.is_sought |= is_lacked;
         it.silences = it.silences.saturating_add(1);
@@ -433,7 +487,7 @@ impl Prospects {
 
     /// Those that she passes over, although only they may have a service that she has asked for.
     pub fn sought(&self, now: Stamp) -> impl Iterator<Item = Peer> {
-        let unmet = self.all.iter().filter(|it| it.is_sought && it.services.is_none());
+        let unmet = self.all.iter().take_while(|_| self.has_sought).filter(|it| it.is_sought && it.services.is_none());
         unmet.filter(move |it| now < it.passed_until).map(|it| it.bureau.peer)
     }
 
@@ -457,9 +511,24 @@ impl Prospects {
 /// Never-twice needs landmarks, so only a planner can tell what it leaves.
 fn likely_slack_us(from: Option<Point>, to: Disc, policy: &Policy) -> f32 {
     let way_km = from.map_or(0.0, |from| from.approx_distance_m(to.centre) / 1e3) as f32;
-    let terms = Terms::new(Borders::current(), &Policy { never_twice: false, ..policy.clone() }, &[to]);
-    let limit_us = terms.ok().and_then(|terms| terms.stages()[0].max_rtt_us()).unwrap_or(0);
+    let way_km = if policy.never_twice { way_km.max(2.0 * APART_KM - way_km) } else { way_km };
+    let first = policy.check().and_then(|margin| Ok(Stage::first(to, gap(to.centre, policy)?, margin)));
+    let limit_us = first.ok().and_then(|first| first.max_rtt_us()).unwrap_or(0);
     limit_us as f32 - USUAL_US_PER_KM * way_km - 2.0 * USUAL_END_US
+}
+
+/// The way from a bureau to the nearest of her regions, if she has any. Each country's is kept for the program's other
+/// sessions and policies.
+fn gap(bureau: Point, policy: &Policy) -> Result<Option<AtLeast>, Reason> {
+    static GAPS: LazyLock<InUse<(Point, Country), AtLeast>> = LazyLock::new(|| InUse::new(KEPT_GAPS));
+    let search = |policy: Policy| Ok(Borders::current().regions(&policy)?.gap(bureau));
+    let to_countries = policy
+        .never
+        .iter()
+        .map(|&country| GAPS.get_or_insert_with(&(bureau, country), || search(Policy::new([country], false))));
+    let to_areas =
+        (!policy.areas.is_empty()).then(|| search(Policy { areas: policy.areas.clone(), ..Policy::new([], false) }));
+    Ok(to_countries.chain(to_areas).collect::<Result<Vec<_>, _>>()?.into_iter().min())
 }
 
 #[cfg(test)]
@@ -598,6 +667,20 @@ mod tests {
             prospects.refuge(Errand { request: None, ..errand(key, &request) }, |_| true)
         });
         assert_eq!(visited.take(20).count(), keys.len());
+    }
+
+    #[test]
+    fn she_tries_the_bureaus_that_refusals_name_and_not_every_other() {
+        let names = Vec::from_iter((0..50).map(|number| number.to_string()));
+        let (mut prospects, keys, _) = at_the_first(&Vec::from_iter(names.iter().map(String::as_str)));
+        (1..).zip(&mut prospects.all).for_each(|(radius_m, it)| it.bureau.place.radius_m = radius_m);
+        let refusal = Refusal { bureaus: names[10..13].to_vec(), ..Cause::TooSlow { by_us: 1 }.into() };
+        let asked = std::iter::successors(Some(keys[0]), |&key| {
+            let (now, current) = (Stamp::default(), Some(key));
+            let errand = Errand { now, current, request: None, has_streams: false, awaits_reply: false };
+            prospects.refused(errand, refusal.clone()).is_none().then(|| prospects.best(errand))?
+        });
+        assert_eq!(BTreeSet::from_iter(asked), BTreeSet::from([0, 10, 11, 12].map(|place| keys[place])));
     }
 
     #[test]

@@ -4,6 +4,8 @@ mod forecast;
 pub mod queue;
 mod refusal;
 
+use std::time::Duration;
+
 use alibi_base::{Peer, Private, PublicKey};
 use alibi_proof::{Point, Policy};
 use alibi_records::snapshot::Entry;
@@ -16,6 +18,9 @@ pub use self::refusal::{Cause, Refusal};
 pub const GOOD_US: i32 = 2_000;
 /// With less slack than this, most round trips fail, and a refusal serves the reporter better.
 pub const LEAST_US: i32 = 0;
+
+/// Never-twice needs room between its ends, and seldom proves on real routes to a bureau much nearer than this.
+pub const APART_KM: f32 = 3_500.0;
 
 pub const FEWEST_HOPS: usize = 3;
 pub const MOST_HOPS: usize = 6;
@@ -77,10 +82,14 @@ pub struct Request {
     pub jitter_us: u32,
     /// Whether it would go on to a bureau that a refusal names.
     pub any_bureau: bool,
+    /// Whether [`Answer::Rather`] is acceptable.
+    pub may_redirect: bool,
     /// It has no IPv4, so its entry and its scouts need an IPv6 address.
     pub ipv6_only: bool,
     /// The first anchor times its first stage, which then takes in its turnaround and is timed twice a round trip.
     pub echo: bool,
+    /// It has a circuit, or asks only whether a refusal still holds. So a busy planner serves others first.
+    pub can_wait: bool,
     pub purpose: Purpose,
 }
 
@@ -113,8 +122,10 @@ impl Request {
             may_scout: false,
             jitter_us: 0,
             any_bureau: false,
+            may_redirect: false,
             ipv6_only: false,
             echo: false,
+            can_wait: false,
             purpose: Purpose::Send,
         }
     }
@@ -145,6 +156,18 @@ pub enum Answer {
     Scout(Vec<Peer>),
     Refused(Refusal),
     Forecast(Forecast),
+    /// Only pings could show a way to this bureau, and these others should do without. It is no refusal.
+    Rather(Vec<String>),
+    /// The planner is well, and has more requests than it can answer in time. Her turn is in about this long.
+    Later {
+        after_ms: u16,
+    },
+}
+
+impl Answer {
+    pub fn later(after: Duration) -> Self {
+        Self::Later { after_ms: after.as_millis().try_into().unwrap_or(u16::MAX) }
+    }
 }
 
 /// A few relays, and the circuits through them that should prove. It encodes to under 3 KB.

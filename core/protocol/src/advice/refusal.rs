@@ -65,6 +65,8 @@ pub enum Cause {
     AllStopped,
     /// The endpoint has only a proved disc, which the policy rules out. That says little of where it is.
     UnsurveyedEndpoint,
+    /// A planner has given her a turn that is some seconds off.
+    PlannersBusy,
 }
 
 impl Cause {
@@ -119,7 +121,7 @@ impl Cause {
             Self::Unplaced => "try again shortly, or name your town with `alibi position`",
             Self::OverShare => "wait a minute, and ask less often or with fewer areas",
             Self::NoIpv6Entry => "try a network that has IPv4, or tell the operator where such relays are needed",
-            Self::UnknownEndpoint | Self::ProbesFail | Self::NoPlanner => {
+            Self::UnknownEndpoint | Self::ProbesFail | Self::NoPlanner | Self::PlannersBusy => {
                 "try again shortly, and tell the operator if it lasts"
             }
             Self::BadPolicy(_) | Self::ClientInside(_) | Self::SlowLastMile { .. } | Self::Busy => return None,
@@ -212,6 +214,7 @@ impl fmt::Display for Cause {
             Self::ProbesFail => write!(out, "every circuit that was tried was too slow or broke"),
             Self::OverShare => write!(out, "your requests have had their share of the planners' time"),
             Self::NoIpv6Entry => write!(out, "you have only IPv6, and no relay that could be your entry has it"),
+            Self::PlannersBusy => write!(out, "the planners have many requests before yours"),
             Self::NoPlanner => write!(out, "no planner answers, and no earlier plan is left"),
         }
     }

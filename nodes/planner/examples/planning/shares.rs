@@ -132,7 +132,7 @@ fn play(network: &Network, planning: &Planning, client: &Client, random: &mut St
                 plans += 1;
                 entries
             }
-            Answer::Forecast(_) => unreachable!("she asked for a plan"),
+            Answer::Forecast(_) | Answer::Rather(_) | Answer::Later { .. } => unreachable!("she asked for a plan"),
             Answer::Refused(refusal) => {
                 let cause = format!("{:?}", refusal.cause).chars().take_while(char::is_ascii_alphabetic).collect();
                 (outcome.refusal, outcome.bureaus) = (Some(cause), refusal.bureaus);

@@ -82,6 +82,12 @@ impl Spot {
         floors_us
     }
 
+    /// The [`Self::nearness`] of a spot to which a straight fibre takes this long.
+    pub fn nearness_at(floor_us: f32) -> u32 {
+        let half_angle = floor_us / RADIAN_US / 2.0;
+        if half_angle < std::f32::consts::FRAC_PI_2 { (2.0 * half_angle.sin()).powi(2).to_bits() } else { u32::MAX }
+    }
+
     /// A cheap key that sorts other spots by their distance.
     pub fn nearness(&self, other: &Self) -> u32 {
         self.chord_squared(other).to_bits()

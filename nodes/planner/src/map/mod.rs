@@ -133,7 +133,7 @@ impl Map {
 
     /// Takes what a landmark or endpoint measured.
     pub fn surveyed(&mut self, surveyor: &PublicKey, timings: &[Timing]) {
-        self.tables = Tables::default();
+        self.outdate_small_tables();
         let surveyor = self.find(surveyor).filter(|node| node.entry.is_anchor());
         let Some((witness, from)) = surveyor.map(|node| (node.id(), node.spot)) else { return };
         self.nodes.entry(witness).and_modify(|node| node.reported_s = self.listening.hear());
@@ -171,7 +171,7 @@ impl Map {
     /// Takes what a client learned of a circuit.
     pub fn heard(&mut self, report @ Report { feedback, .. }: &Report) {
         self.note_if_too_fast(report);
-        self.tables = Tables::default();
+        self.outdate_small_tables();
         for (relays, pings_us) in feedback.relays.windows(2).zip(feedback.pings_us.windows(2)) {
             self.pinged(relays[0], relays[1], pings_us);
         }
@@ -230,6 +230,13 @@ impl Map {
             }
         }
         silent
+    }
+
+    /// A large map's are costly, and one timing seldom changes them. So they stand until the next tick.
+    fn outdate_small_tables(&mut self) {
+        if self.is_sparse() {
+            self.tables = Tables::default();
+        }
     }
 
     fn refit_if_due(&mut self) {

@@ -1,6 +1,9 @@
 //! What a planner has learned of one relay or endpoint, beyond what it says of itself.
 
+use std::sync::OnceLock;
+
 use alibi_base::planted::{Fault, planted};
+use alibi_proof::{Borders, Country};
 use alibi_records::snapshot::Entry;
 
 use super::blame::Blame;
@@ -49,6 +52,7 @@ pub(crate) struct Node {
     pub place: usize,
     /// Only an anchor has one.
     pub site: usize,
+    countries: OnceLock<Box<[Country]>>,
     /// How much longer it took to answer its nearest surveyors than its claimed place explains.
     lateness_us: Recent,
     /// The same, at the times when no crowd explained it.
@@ -75,6 +79,7 @@ impl Node {
             spot,
             place,
             site: 0,
+            countries: OnceLock::new(),
             lateness_us,
             idle_lateness_us,
             delay_us: 0.0,
@@ -86,6 +91,11 @@ impl Node {
             reported_s: 0,
             counted,
         }
+    }
+
+    /// Those whose regions hold its claimed place.
+    pub fn countries(&self) -> &[Country] {
+        self.countries.get_or_init(|| Borders::current().countries_at(self.entry.place()).into())
     }
 
     pub fn id(&self) -> RelayId {

@@ -1,8 +1,8 @@
 //! What many requests have in common: the least time from each place onward to an endpoint, and between two anchors by
 //! way of a volunteer.
 //!
-//! These are made when first wanted, and dropped when the map changes. They ignore operators, so they never
-//! overestimate.
+//! These are made when first wanted, and dropped within a second of any change. They ignore operators, so they
+//! seldom overestimate.
 
 use std::sync::{Arc, OnceLock};
 

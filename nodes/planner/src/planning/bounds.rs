@@ -163,6 +163,14 @@ impl<'a> Bounds<'a> {
         self.once.as_ref().is_some_and(|once| once.regions.touches(disc))
     }
 
+    /// The same for a relay's claimed place.
+    pub fn forbids_relay(&self, relay: &Node) -> bool {
+        self.once.as_ref().is_some_and(|once| match once.areas[..] {
+            [] => relay.countries().iter().any(|&country| once.parts.contains(&Part::Country(country))),
+            _ => once.regions.touches(relay.entry.place().into()),
+        })
+    }
+
     /// Whether never-twice takes this for one side with the endpoint.
     pub fn is_beside_bureau(&self, disc: Disc) -> bool {
         self.twice.as_ref().is_some_and(|twice| twice.bureau_side.regions.touches(disc))

@@ -56,9 +56,14 @@ impl<'s, 'a> Field<'s, 'a> {
 
     /// A first stage with the least time that it takes in this field.
     pub fn retimed(&self, first: Stage<'a>) -> Option<Stage<'a>> {
-        let least = match first.volunteers {
+        let work_out = || match first.volunteers {
             1 => self.by_entries(first.to).fold(NEVER, Ticks::min),
             _ => self.by_middles(&first).fold(NEVER, Ticks::min),
+        };
+        let key = (self.scene.toward.outlook, first.volunteers, first.to.place);
+        let least = match self.guard {
+            None => *self.scene.first.to_anchors.borrow_mut().entry(key).or_insert_with(work_out),
+            Some(_) => work_out(),
         };
         (least < NEVER).then(|| Stage { time: i32::from(least) + self.scene.setting.delay(first.to), ..first })
     }

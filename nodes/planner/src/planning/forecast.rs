@@ -9,15 +9,14 @@ use alibi_protocol::advice::{Cause, Chance, Forecast, Goal, Purpose, Request};
 use rand::Rng;
 
 use super::Planning;
+use super::bounds::disc;
+use super::reach::Reached;
 use super::scene::{Predicted, Scene};
-use super::score::{FAIR_SLACK, LEAST_SLACK};
+use super::score::{Class, FAIR_SLACK, LEAST_SLACK, SAFE_SLACK};
 use super::search::Search;
 use super::setting::{First, Setting};
 use super::whereabouts::Whereabouts;
 use crate::map::{Map, Node, Outlook, TICK_US, Ticks, Traffic};
-
-/// Where any bureau will do, only so many of the nearest are tried.
-pub(super) const MOST_TRIED: usize = 16;
 
 /// One request, whatever its endpoint.
 pub(super) struct Forecaster<'a> {
@@ -26,6 +25,8 @@ pub(super) struct Forecaster<'a> {
     request: &'a Request,
     her: Whereabouts,
     first: OnceCell<First>,
+    /// Whether her first links are taken as they should turn out, and not as they surely will.
+    hopes: bool,
 }
 
 /// What a circuit has to spare, in ticks.
@@ -37,7 +38,11 @@ pub(super) struct Spare {
 
 impl<'a> Forecaster<'a> {
     pub fn new(planning: &'a Planning, map: &'a Map, request: &'a Request, her: Whereabouts) -> Self {
-        Self { planning, map, request, her, first: OnceCell::new() }
+        Self { planning, map, request, her, first: OnceCell::new(), hopes: true }
+    }
+
+    pub fn without_hope(self) -> Self {
+        Self { hopes: false, ..self }
     }
 
     /// One instance of each bureau that is in service, the nearest first.
@@ -50,25 +55,60 @@ impl<'a> Forecaster<'a> {
         bureaus
     }
 
-    /// Looks at the search for one bureau.
-    pub fn toward<T>(&self, endpoint: &Node, look: impl FnOnce(&Search) -> T) -> Result<T, Cause> {
-        let request = self.request;
+    fn setting(&self, endpoint: &'a Node) -> Result<Setting<'a>, Cause> {
         // Today's crowd says nothing of the day when she arrives.
-        let traffic = if matches!(request.purpose, Purpose::Forecast(_)) { Traffic::Idle } else { Traffic::Present };
-        let setting = Setting::new(self.planning, traffic, self.map, request, self.her, endpoint)?;
+        let traffic =
+            if matches!(self.request.purpose, Purpose::Forecast(_)) { Traffic::Idle } else { Traffic::Present };
+        Setting::new(self.planning, traffic, self.map, self.request, self.her, endpoint)
+    }
+
+    fn scene<'s>(&self, setting: &'s Setting<'s>) -> Scene<'s> {
+        let first = || if self.hopes { likely_links(setting) } else { setting.first_links(Outlook::Sure) };
+        Scene::from(setting, Outlook::Sure, self.first.get_or_init(first).clone())
+    }
+
+    /// Looks at the search for one bureau.
+    pub fn toward<T>(&self, endpoint: &'a Node, look: impl FnOnce(&Search) -> T) -> Result<T, Cause> {
+        let setting = self.setting(endpoint)?;
         setting.hopeless().map_or(Ok(()), Err)?;
-        let first = self.first.get_or_init(|| likely_links(&setting));
-        Ok(look(&Search::new(&Scene::from(&setting, Outlook::Sure, first.clone()))))
+        Ok(look(&Search::new(&self.scene(&setting))))
+    }
+
+    /// Tells of each of these to which the least times promise a circuit, in order and with its weighed slack, until it
+    /// hears that that is enough. Returns whether it did.
+    pub fn promises(&self, bureaus: &[&'a Node], mut is_enough: impl FnMut(&'a Node, i32) -> bool) -> bool {
+        let Some(Ok(setting)) = bureaus.first().map(|first| self.setting(first)) else { return false };
+        let scene = self.scene(&setting);
+        let mut reached = Reached::new(&scene);
+        let mut promise = |bureau: &'a Node| {
+            let by_landmarks = reached.by_landmarks(bureau);
+            let may_go_straight = reached.may_go_straight_to(bureau);
+            match by_landmarks {
+                None if !may_go_straight => None,
+                // The search forwards knows nothing of the last stage's limit, or of the rarer kinds of circuit.
+                _ if self.map.is_sparse() => self.toward(bureau, |it| it.promise()).ok(),
+                None if setting.is_twice() => None,
+                _ if setting.is_twice() => self.toward(bureau, |it| it.twice_promise()).ok().min(by_landmarks),
+                _ if may_go_straight && by_landmarks < Some(SAFE_SLACK) => {
+                    self.toward(bureau, |it| it.promise_of(Class::DIRECT)).ok().max(by_landmarks)
+                }
+                _ => by_landmarks,
+            }
+        };
+        let is_open = |bureau: &Node| bureau.entry.is_steady() && !setting.bounds.forbids(disc(bureau));
+        bureaus
+            .iter()
+            .any(|&it| promise(it).is_some_and(|slack| slack >= LEAST_SLACK && is_open(it) && is_enough(it, slack)))
     }
 
     /// Whether the least times promise a circuit to any of these.
-    pub fn reaches(&self, bureaus: &[&Node]) -> bool {
-        bureaus.iter().take(MOST_TRIED).any(|it| self.toward(it, |search| search.promise() >= LEAST_SLACK) == Ok(true))
+    pub fn reaches(&self, bureaus: &[&'a Node]) -> bool {
+        self.promises(bureaus, |_, _| true)
     }
 
     pub fn forecast(&self, random: &mut impl Rng) -> Forecast {
         let bureaus = self.bureaus();
-        let chance = |endpoint: &&Node| {
+        let chance = |endpoint: &&'a Node| {
             let spare = |search: &Search| spare(search, random).ok_or_else(|| self.planning.cause(search, random));
             let spare_us = self.toward(endpoint, spare).flatten().map(|spare| (spare.plain * TICK_US) as u32);
             Some(Chance { bureau: endpoint.entry.endpoint_name()?.to_owned(), spare_us })
@@ -85,7 +125,7 @@ impl<'a> Forecaster<'a> {
     }
 
     /// Some of her countries without which she would reach one of these, and with any one of which she would not.
-    pub fn in_the_way(&self, bureaus: &[&Node]) -> Vec<Country> {
+    pub fn in_the_way(&self, bureaus: &[&'a Node]) -> Vec<Country> {
         let goal = &self.request.goal;
         let reaches = |never: BTreeSet<Country>| {
             let policy = Policy { never, ..goal.policy.clone() };
@@ -107,7 +147,7 @@ impl<'a> Forecaster<'a> {
     }
 }
 
-/// Her first links, as they should turn out. A client who tries bureaus by herself, or has pinged nothing, is expected to
+/// Her first links, as they should turn out. A client who tries bureaus by herself and will still ping, or has pinged nothing, is expected to
 /// find one that is faster than most, as a few pings usually do. One who may travel on a forecast is promised less.
 fn likely_links(setting: &Setting) -> First {
     let (request, hopeful) = (setting.request, || setting.first_links(Outlook::Hopeful));
@@ -116,7 +156,7 @@ fn likely_links(setting: &Setting) -> First {
             let between = |(&fast, &slow): (&Ticks, &Ticks)| fast + (slow - fast) / 2;
             First::new(hopeful().iter().zip(&*setting.first_links(Outlook::Sure)).map(between).collect())
         }
-        _ if request.any_bureau || request.pings.is_empty() => hopeful(),
+        _ if request.any_bureau && request.may_scout || request.pings.is_empty() => hopeful(),
         _ => setting.first_links(Outlook::Sure),
     }
 }

@@ -159,7 +159,7 @@ impl<'a> Graph<'a> {
     }
 
     /// The quickest stage between two anchors with so many volunteers, if it has this weighed slack.
-    fn edge(&self, from: &Node, volunteers: usize, to: &'a Node, slack: i32) -> Option<Stage<'a>> {
+    pub fn edge(&self, from: &Node, volunteers: usize, to: &'a Node, slack: i32) -> Option<Stage<'a>> {
         let Setting { map, traffic, ref bounds, .. } = *self.setting;
         let links = match volunteers {
             _ if std::ptr::eq(from, to) => NEVER,

@@ -12,6 +12,7 @@ mod field;
 mod forecast;
 mod graph;
 mod lengthening;
+mod reach;
 mod scene;
 mod score;
 mod scouting;
@@ -71,7 +72,7 @@ pub struct Planning {
     pub settings: Settings,
     geometry: Geometry,
     /// By the request, and the period in which it came.
-    refusals: InUse<(Hash, u32), Cause>,
+    refusals: InUse<(Hash, u32), (Cause, Whereabouts)>,
     bureaus: InUse<(Hash, u32), Vec<String>>,
     /// The present second, and the refusals in it that named other bureaus only as advice.
     advised: Mutex<(u32, u32)>,
@@ -96,18 +97,20 @@ impl Planning {
         if !request.is_within_limits() {
             return Answer::Refused(Cause::BadPolicy(Reason::PastLimits).into());
         }
-        let (key, her) = ((Hash::of("alibi plan request", request), period), Whereabouts::new(map, request));
+        let key = refusal_key(map, request);
+        let (refused, her) = self.refusals.get(&key).unzip();
+        let her = her.unwrap_or_else(|| Whereabouts::new(map, request));
         if let Purpose::Forecast(_) = request.purpose {
             return Answer::Forecast(Forecaster::new(self, map, request, her).forecast(random));
         }
-        let cause = match self.refusals.get(&key).map_or_else(|| self.advise(map, request, her, random), Err) {
+        let cause = match refused.map_or_else(|| self.advise(map, request, her, random), Err) {
             Ok(answer) => return answer,
             Err(cause) => cause,
         };
         let is_slow =
             matches!(cause, Cause::TooSlow { .. } | Cause::NoLandmarkNearClient | Cause::NoLandmarkNearEndpoint);
         if is_slow && !map.is_sparse() {
-            self.refusals.insert(key, cause.clone());
+            self.refusals.insert(key, (cause.clone(), her));
         }
         let elsewhere = !matches!(cause, Cause::BadPolicy(_) | Cause::ClientInside(_) | Cause::TownInside(_))
             && her.basis != Basis::Nothing;
@@ -124,6 +127,11 @@ impl Planning {
             refusal.in_the_way = in_the_way.filter(|it| it.len() < request.goal.policy.never.len()).unwrap_or_default();
         }
         Answer::Refused(refusal)
+    }
+
+    /// Where a client is whom it has just refused.
+    fn whereabouts(&self, map: &Map, request: &Request) -> Whereabouts {
+        self.refusals.get(&refusal_key(map, request)).map_or_else(|| Whereabouts::new(map, request), |(_, her)| her)
     }
 
     /// How often it has searched the borders for a stage's limit, which is the costly part of planning.
@@ -150,7 +158,14 @@ impl Planning {
         let setting =
             &Setting::new(self, Traffic::Present, map, request, her, endpoint.ok_or(Cause::UnknownEndpoint)?)?;
         let ask_for = |scouts: Vec<Peer>| (!scouts.is_empty()).then_some(Answer::Scout(scouts));
+        let rather = |random: &mut _| {
+            let is_worth_it = request.may_redirect && her.is_her_town() && !map.is_sparse();
+            is_worth_it.then(|| self.safe_bureaus(map, request, her, random)).filter(|it| !it.is_empty())
+        };
         if let Some(cause) = setting.hopeless() {
+            if let Some(bureaus) = rather(random) {
+                return Ok(Answer::Rather(bureaus));
+            }
             // Which other bureau would do depends on where she is.
             return (request.may_scout && request.any_bureau)
                 .then(|| scouting::finders(setting))
@@ -161,6 +176,9 @@ impl Planning {
         let search = Search::new(&sure);
         let routes = search.routes(LEAST_SLACK, random);
         let best = routes.iter().map(|route| route.weighed_slack).max();
+        if let Some(bureaus) = best.is_none().then(|| rather(random)).flatten() {
+            return Ok(Answer::Rather(bureaus));
+        }
         if let Some(answer) = request.may_scout.then(|| scouting::scouts(&sure, best)).and_then(ask_for) {
             return Ok(answer);
         }
@@ -174,6 +192,10 @@ impl Planning {
         let routes = Search::new(&hopeful).routes(FAIR_SLACK, random);
         if routes.is_empty() { Err(self.cause(&search, random)) } else { Ok(Answer::Plan(assemble(&hopeful, &routes))) }
     }
+}
+
+fn refusal_key(map: &Map, request: &Request) -> (Hash, u32) {
+    (Hash::of("alibi plan request", &Request { can_wait: false, ..request.clone() }), map.now_s() / REFUSAL_KEPT_S)
 }
 
 /// The routes that were drawn, and then others through the same relays, so that one dead relay spoils few of them.

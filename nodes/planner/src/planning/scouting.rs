@@ -87,11 +87,11 @@ impl<'a> Scouts<'a> {
         Self { setting, covered: setting.pings_us().map(|(node, _)| node.spot).collect(), chosen: Vec::new(), sample }
     }
 
-    /// Takes a volunteer for a place, unless its area is covered or another within this RTT is. One of that area who has seen
+    /// Takes a volunteer for a place, unless its area is covered or another is this near. One of that area who has seen
     /// her address comes before the place's best.
-    fn take(&mut self, place: usize, apart_us: f32) {
+    fn take(&mut self, place: usize, nearness: u32) {
         let (setting, spot) = (self.setting, self.setting.map.places.all()[place].spot);
-        let is_apart = |other: &Spot| other.area != spot.area && other.floor_us(&spot) > apart_us;
+        let is_apart = |other: &Spot| other.area != spot.area && other.nearness(&spot) > nearness;
         if self.chosen.len() >= MOST_SCOUTS || !self.covered.iter().all(is_apart) {
             return;
         }
@@ -110,7 +110,7 @@ impl<'a> Scouts<'a> {
         for place in places {
             if self.chosen.len() < most {
                 let spot = &self.setting.map.places.all()[place].spot;
-                self.take(place, SAME_ROUTE * self.setting.her.spot.floor_us(spot));
+                self.take(place, Spot::nearness_at(SAME_ROUTE * self.setting.her.spot.floor_us(spot)));
             }
         }
     }
@@ -120,7 +120,7 @@ impl<'a> Scouts<'a> {
         let mut afresh = Self { setting: self.setting, covered: Vec::new(), chosen: Vec::new(), sample: Vec::new() };
         let is_taken = |&place: &usize| {
             let before = afresh.chosen.len();
-            afresh.take(place, 0.0);
+            afresh.take(place, 0);
             afresh.chosen.len() > before
         };
         places.iter().copied().filter(is_taken).take(NEAREST).collect()
@@ -140,13 +140,14 @@ impl<'a> Scouts<'a> {
             fixes.first().map_or(WIDEST_MESH_US, |fix| MESH_SHARE * fix.rtt_us).clamp(FINEST_MESH_US, WIDEST_MESH_US);
         if her.basis != Basis::Nothing {
             let apart_us = if her.is_her_town() { 0.0 } else { SAME_ROUTE * mesh_us };
-            self.nearest(&places).into_iter().for_each(|place| self.take(place, apart_us));
+            self.nearest(&places).into_iter().for_each(|place| self.take(place, Spot::nearness_at(apart_us)));
         }
         if her.is_her_town() && !self.chosen.is_empty() && request.pings.len() < NEAREST {
             return;
         }
+        let mesh = Spot::nearness_at(mesh_us);
         for place in places.into_iter().filter(|&place| fixes.iter().all(|fix| fix.allows(&all[place].spot))) {
-            self.take(place, mesh_us);
+            self.take(place, mesh);
         }
     }
 }

@@ -10,7 +10,9 @@ use super::draw::{Course, Draw};
 use super::field::Field;
 use super::graph::{Graph, Reach};
 use super::scene::{Predicted, Scene};
-use super::score::{Class, GOOD_SLACK, GRADES, Grade, LEAST_LONG_SLACK, MOST_SLACK, ROOMY_SLACK, SAFE_SLACK, Stage};
+use super::score::{
+    Class, GOOD_SLACK, GRADES, Grade, LEAST_LONG_SLACK, LEAST_SLACK, MOST_SLACK, ROOMY_SLACK, SAFE_SLACK, Stage,
+};
 use crate::map::{NEVER, Node};
 
 const WANTED_ROUTES: usize = 5;
@@ -23,6 +25,7 @@ const MOST_LANDMARKS: usize = 12;
 /// Under never-twice each pair of a first landmark and a last takes a search of every country, so only so many of each
 /// are weighed.
 const MOST_TWICE: (usize, usize) = (8, 3);
+const ESTIMATED_TWICE: (usize, usize) = (3, 2);
 
 /// The starts of a scene, each class worked out when first wanted.
 pub(super) struct Search<'s, 'a> {
@@ -48,16 +51,21 @@ impl<'s, 'a> Search<'s, 'a> {
     }
 
     fn starts(&self, class: Class) -> &[Start<'a>] {
-        self.starts[class.number()].get_or_init(|| {
-            let starts = self.starts_in(&self.scene.graph, class).into_iter();
-            starts.filter(|start| start.reach.slack >= *class.slacks().start()).collect()
-        })
+        self.starts[class.number()].get_or_init(|| self.sound_starts(class).collect())
     }
 
-    fn starts_in(&self, graph: &Graph<'a>, class: Class) -> Vec<Start<'a>> {
-        let firsts = self.field.firsts(class.head).iter().filter(|first| first.weighed_slack() >= graph.least_slack());
-        let by_first = firsts.map(|&first| self.starts_by(graph, class, first)).filter(|starts| !starts.is_empty());
-        by_first.take(if self.scene.setting.is_twice() { MOST_TWICE.0 } else { usize::MAX }).flatten().collect()
+    /// Those with enough slack for their class, each worked out when it is wanted.
+    fn sound_starts(&self, class: Class) -> impl Iterator<Item = Start<'a>> {
+        let least = *class.slacks().start();
+        self.starts_in(&self.scene.graph, class, least).filter(move |start| start.reach.slack >= least)
+    }
+
+    /// Those whose first stage has this weighed slack.
+    fn starts_in(&self, graph: &Graph<'a>, class: Class, least: i32) -> impl Iterator<Item = Start<'a>> {
+        let firsts = self.field.firsts(class.head).iter().filter(move |first| first.weighed_slack() >= least);
+        let by_first =
+            firsts.map(move |&first| self.starts_by(graph, class, first)).filter(|starts| !starts.is_empty());
+        by_first.take(if self.scene.setting.is_twice() { MOST_TWICE.0 } else { usize::MAX }).flatten()
     }
 
     /// One start for each way in which circuits that begin with this stage could meet the policy.
@@ -116,14 +124,23 @@ impl<'s, 'a> Search<'s, 'a> {
     /// The most weighed slack that the least times promise, or [`SAFE_SLACK`] if more. It draws no relays, so no circuit
     /// may keep the promise.
     pub fn promise(&self) -> i32 {
-        let mut best = i32::MIN;
-        for class in self.scene.setting.likely_classes() {
-            best = self.starts(class).iter().map(|start| start.reach.slack).fold(best, i32::max);
-            if best >= SAFE_SLACK {
-                break;
-            }
-        }
-        best.min(SAFE_SLACK)
+        most_up_to_safe(self.scene.setting.likely_classes().map(|class| self.promise_of(class)))
+    }
+
+    /// The same under never-twice, going by her best few first stages and the quickest few last. It takes the way between
+    /// them for granted, which [`Self::promise`] spends most of its time on.
+    pub fn twice_promise(&self) -> i32 {
+        let Scene { setting, graph, .. } = self.scene;
+        let firsts = self.field.firsts(1).iter().filter(|first| first.weighed_slack() >= LEAST_SLACK);
+        let ways = firsts.take(ESTIMATED_TWICE.0).flat_map(|&first| {
+            let lasts = graph.tails().iter().filter_map(|tails| tails.last).take(ESTIMATED_TWICE.1);
+            lasts.flat_map(move |(landmark, last)| setting.ways(first, landmark, last))
+        });
+        most_up_to_safe(ways.map(|[first, last]| first.weighed_slack().min(last.weighed_slack())))
+    }
+
+    pub fn promise_of(&self, class: Class) -> i32 {
+        most_up_to_safe(self.sound_starts(class).map(|start| start.reach.slack))
     }
 
     /// By how much the circuit that comes nearest misses its limits.
@@ -133,8 +150,10 @@ impl<'s, 'a> Search<'s, 'a> {
         let graph_over = |slack: i32| Graph::new(setting, toward.outlook, slack + 1..=most.max(slack + 1));
         let (mut best, mut graph) = (None, graph_over(-i32::from(NEVER)));
         for class in setting.likely_classes() {
-            let slack =
-                self.starts_in(&graph, class).iter().map(|start| start.reach.slack - class.slacks().start()).max();
+            let slack = self
+                .starts_in(&graph, class, graph.least_slack())
+                .map(|start| start.reach.slack - class.slacks().start())
+                .max();
             if let Some(slack) = slack.filter(|_| slack > best) {
                 (best, graph) = (Some(slack), graph_over(slack));
             }
@@ -176,6 +195,11 @@ impl<'s, 'a> Search<'s, 'a> {
         }
         routes
     }
+}
+
+/// It takes no more of them once it has [`SAFE_SLACK`].
+fn most_up_to_safe(mut slacks: impl Iterator<Item = i32>) -> i32 {
+    slacks.try_fold(i32::MIN, |most, slack| (slack < SAFE_SLACK).then_some(most.max(slack))).unwrap_or(SAFE_SLACK)
 }
 
 fn wanted(routes: &[Predicted]) -> usize {

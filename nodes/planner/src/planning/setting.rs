@@ -1,16 +1,16 @@
 //! What holds for one request, whatever is assumed of the links that nobody has measured.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 
 use alibi_protocol::advice::{Cause, LastMile, Purpose, Request};
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 
 use super::Planning;
 use super::bounds::{Bounds, disc};
 use super::score::{Class, Deviations, Stage};
 use super::whereabouts::Whereabouts;
-use crate::map::{Area, Map, NEVER, Node, Offer, Outlook, Spot, Supply, Ticks, Traffic, ticks};
+use crate::map::{Area, LEAST_PACE, Map, NEVER, Node, Offer, Outlook, Spot, Supply, Ticks, Traffic, ticks};
 
 /// A ping is the least of a few, and the mean is this much more.
 const PING_JITTER_US: f32 = 125.0;
@@ -44,11 +44,15 @@ pub(super) struct First {
     links: Rc<[Ticks]>,
     /// The least time to each place, by way of a volunteer as the entry.
     pub before_middle: Rc<OnceCell<Vec<Ticks>>>,
+    pub to_anchors: Rc<RefCell<ToAnchors>>,
 }
+
+/// The least time to an anchor, by the volunteers before it and its place.
+type ToAnchors = HashMap<(Outlook, usize, usize), Ticks>;
 
 impl First {
     pub fn new(links: Vec<Ticks>) -> Self {
-        Self { links: links.into(), before_middle: Rc::default() }
+        Self { links: links.into(), before_middle: Rc::default(), to_anchors: Rc::default() }
     }
 }
 
@@ -114,7 +118,12 @@ impl<'a> Setting<'a> {
     /// The classes that could meet the policy. A lone anchor's country is in both the first stage and the last, so
     /// never-twice takes two landmarks.
     pub fn classes(&self) -> &'static [Class] {
-        if self.is_twice() { Class::SEVERAL } else { &Class::ALL }
+        match self.is_twice() {
+            // Nothing limits the way between the two, so more relays there would gain nothing but choice.
+            true if !self.request.goal.policy.never_once() && !self.map.is_sparse() => &Class::SEVERAL[..2],
+            true => Class::SEVERAL,
+            false => &Class::ALL,
+        }
     }
 
     /// The classes that an estimate looks at. A landmark as the only exit is the costliest, and seldom the only way.
@@ -143,7 +152,7 @@ impl<'a> Setting<'a> {
 
     /// What a node adds to each of its links. An endpoint's hold is not timed.
     pub fn delay(&self, node: &Node) -> i32 {
-        if std::ptr::eq(node, self.endpoint) { 0 } else { node.delay(self.traffic).into() }
+        if node.entry.endpoint_name().is_some() { 0 } else { node.delay(self.traffic).into() }
     }
 
     /// Whether a relay may be in any circuit for this request.
@@ -151,7 +160,7 @@ impl<'a> Setting<'a> {
         node.is_available(self.traffic)
             && (node.entry.is_steady() || !node.entry.is_anchor())
             && !self.request.shunned.contains(&node.id())
-            && !self.bounds.forbids(node.entry.place().into())
+            && !self.bounds.forbids_relay(node)
     }
 
     /// Whether the client can send to a relay herself.
@@ -257,7 +266,8 @@ impl<'a> Setting<'a> {
 
     /// The same, were every link that she has not pinged straight fibre.
     pub fn straight_links(&self) -> First {
-        self.with_pings(self.map.places.all().iter().map(|place| self.her.spot.least_ticks(&place.spot)).collect())
+        let floors_us = self.her.spot.floors_us(self.map.places.all().iter().map(|place| &place.spot));
+        self.with_pings(floors_us.into_iter().map(|floor_us| ticks(LEAST_PACE * floor_us)).collect())
     }
 
     fn with_pings(&self, mut first: Vec<Ticks>) -> First {

@@ -94,7 +94,7 @@ impl Demand {
         let (asked, endpoint) = (&request.goal.policy, map.find(&request.goal.endpoint)?);
         // Areas of her own would set her apart.
         let policy = Some(Policy::new(asked.never.iter().copied(), asked.never_twice)).filter(|it| it == asked)?;
-        let her = Some(Whereabouts::new(map, request)).filter(|her| her.basis != Basis::Nothing)?;
+        let her = Some(planning.whereabouts(map, request)).filter(|her| her.basis != Basis::Nothing)?;
         let last_mile = Setting::new(planning, Traffic::Idle, map, request, her, endpoint).ok()?.likely_last_mile();
         let bureau = endpoint.entry.endpoint_name().filter(|_| !request.any_bureau).map(str::to_owned);
         let (group, now_s) = (Group { area: her.spot.area, policy, bureau }, map.now_s());

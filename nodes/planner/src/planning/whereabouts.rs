@@ -56,19 +56,25 @@ pub(super) enum Basis {
 pub(super) struct Fix<'a> {
     pub relay: &'a Node,
     pub rtt_us: f32,
+    /// The [`Spot::nearness`] to the relay of the farthest spot that it allows.
+    farthest: u32,
 }
 
-impl Fix<'_> {
+impl<'a> Fix<'a> {
+    fn new(relay: &'a Node, rtt_us: f32) -> Self {
+        Self { relay, rtt_us, farthest: Spot::nearness_at((rtt_us + NOISE_US) / LEAST_PACE) }
+    }
+
     /// Whether fibre could have been that quick from there.
     pub fn allows(&self, spot: &Spot) -> bool {
-        LEAST_PACE * spot.floor_us(&self.relay.spot) <= self.rtt_us + NOISE_US
+        spot.nearness(&self.relay.spot) <= self.farthest
     }
 }
 
 /// The fastest into each area, the fastest first.
 pub(super) fn fixes<'a>(map: &'a Map, request: &Request) -> Vec<Fix<'a>> {
     let pings = request.pings.iter();
-    let fixes = pings.filter_map(|ping| Some(Fix { relay: map.node(ping.relay)?, rtt_us: ping.rtt_us as f32 }));
+    let fixes = pings.filter_map(|ping| Some(Fix::new(map.node(ping.relay)?, ping.rtt_us as f32)));
     let mut fixes = Vec::from_iter(fixes.filter(|fix| fix.relay.delay_us(Traffic::Idle) <= TRUSTED_DELAY_US));
     fixes.sort_by(|a, b| a.rtt_us.total_cmp(&b.rtt_us));
     let mut areas: Vec<Area> = Vec::new();
@@ -146,19 +152,21 @@ struct Fit<'a> {
 impl Fit<'_> {
     /// How unlikely the pings are from a point. Each is her last mile, a fast link of that length, and some more.
     fn cost(&self, point: Point) -> f32 {
-        let spot = Spot::from(point);
-        let excess = |fix: &Fix| {
-            let [fast_us, _, slow_us] = self.map.links.usual_us(&spot, &fix.relay.spot);
-            (fix.rtt_us - fast_us, (slow_us - fast_us) / 2.0 + self.noise_us)
-        };
-        let excesses: Vec<(f32, f32)> = self.fixes.iter().map(excess).collect();
+        let floors_us = Spot::from(point).floors_us(self.fixes.iter().map(|fix| &fix.relay.spot));
+        let mut excesses = [(0.0, 0.0); FITTED_PINGS];
+        let excesses = &mut excesses[..self.fixes.len()];
+        for ((excess, fix), floor_us) in excesses.iter_mut().zip(self.fixes).zip(floors_us) {
+            let [fast_us, _, slow_us] = self.map.links.usual_over(floor_us);
+            *excess = (fix.rtt_us - fast_us, (slow_us - fast_us) / 2.0 + self.noise_us);
+        }
         let last_mile_us = excesses.iter().map(|it| it.0).fold(f32::MAX, f32::min).max(0.0);
         let cost = |&(excess_us, spread_us): &(f32, f32)| {
             let spreads = (excess_us - last_mile_us) / spread_us;
             // A link is far more often slow than fast.
-            spread_us.ln() + spreads.max(-4.0 * spreads).min(MOST_COST)
+            spreads.max(-4.0 * spreads).min(MOST_COST)
         };
-        2.0 * (last_mile_us / USUAL_LAST_MILE_US).ln_1p() + excesses.iter().map(cost).sum::<f32>()
+        let widths = excesses.iter().map(|it| f64::from(it.1)).product::<f64>().ln() as f32;
+        2.0 * (last_mile_us / USUAL_LAST_MILE_US).ln_1p() + widths + excesses.iter().map(cost).sum::<f32>()
     }
 
     /// Walks downhill in ever shorter steps, from the likeliest of her town and the relays' places.

@@ -39,6 +39,7 @@ const AVOID_FULL: Duration = Duration::from_secs(3);
 const AVOID_DEAD: Duration = Duration::from_secs(30);
 /// Payload is held through a wait this short, and refused during a longer one.
 const LONGEST_QUIET_WAIT: Duration = Duration::from_secs(2);
+const LEAST_WAIT_FOR_A_TURN: Duration = Duration::from_millis(250);
 /// Quicker tries take so much room that relays shed those who had some.
 const LEAST_WAIT_IN_A_CROWD: Duration = Duration::from_secs(2);
 /// How long a planner's refusal stands: at first, at most, and if only the reporter can mend it.
@@ -94,6 +95,8 @@ pub struct Chooser {
     pub suspects: Suspects,
     scouts: Vec<Peer>,
     scouting_rounds: u32,
+    /// Whether a planner has answered. Only its first answer may send her to another bureau untried.
+    was_answered: bool,
     pings: Pings,
     budget: Budget,
     /// Since a circuit last passed its probes: the planner's refusals, and why the latest circuit failed.
@@ -121,6 +124,7 @@ impl Chooser {
             suspects: Suspects::default(),
             scouts: Vec::new(),
             scouting_rounds: 0,
+            was_answered: false,
             pings: Pings::default(),
             budget: Budget::default(),
             refusals: 0,
@@ -218,9 +222,16 @@ impl Chooser {
         // That refusal is no planner's, and says nothing against the plan in hand.
         let (answer, silence) = match answer {
             Some(Answer::Refused(Refusal { cause: cause @ Cause::OverShare, .. })) => (None, cause),
+            Some(Answer::Later { after_ms })
+                if standpoint.holds.is_none() && (self.doubts == 0 || !self.has_routes(standpoint)) =>
+            {
+                return self.await_turn(now, Duration::from_millis(after_ms.into()));
+            }
             answer => (answer, Cause::NoPlanner),
         };
+        self.was_answered |= !matches!(answer, None | Some(Answer::Later { .. }));
         let cause = match answer {
+            Some(Answer::Rather(_)) => return self.tries_left = 0,
             Some(Answer::Plan(plan)) => {
                 (self.memory.plan, self.pings.has_news) = (Some(plan), false);
                 let planned = self.planned();
@@ -257,6 +268,15 @@ impl Chooser {
         if standpoint.holds.is_none() && self.usable(standpoint).is_empty() {
             self.refuse(now, cause.into());
         }
+    }
+
+    /// Waits for the turn that a busy planner has given her. A refusal that stood goes on standing.
+    fn await_turn(&mut self, now: Stamp, wait: Duration) {
+        let until = now + wait.max(LEAST_WAIT_FOR_A_TURN).mul_f32(self.random.random_range(0.75..1.25));
+        self.pending = Some(match wait {
+            _ if wait <= LONGEST_QUIET_WAIT || self.refusals > 0 => Step::Wait(until),
+            _ => Step::Refuse { refusal: Cause::PlannersBusy.into(), until },
+        });
     }
 
     pub fn scouted(&mut self, address: SocketAddr, rtt_us: u32) {
@@ -418,9 +438,11 @@ impl Chooser {
             pings: self.pings.for_planner(self.jitter_us(standpoint)),
             may_scout,
             any_bureau: standpoint.any_bureau,
+            may_redirect: standpoint.any_bureau && may_scout && !self.was_answered,
             jitter_us: self.jitter_us(standpoint),
             ipv6_only: standpoint.ipv6_only,
             echo: standpoint.echo,
+            can_wait: standpoint.holds.is_some() || self.refusals > 0 && self.doubts == 0,
             purpose: standpoint.purpose,
         }
     }
