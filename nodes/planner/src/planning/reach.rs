@@ -108,7 +108,7 @@ mod tests {
         let mut place = || (random.random_range(20.0..60.0), random.random_range(-20.0..50.0));
         let entries = Vec::from_iter((0..460).map(|number| match number {
             ..400 => volunteer(number, place()),
-            ..430 => landmark(number, place()),
+            400..430 => landmark(number, place()),
             _ => endpoint(number, &number.to_string(), place()),
         }));
         let (map, mut counts, mut hopes) = (map_of(&entries), [0; 3], 0);
