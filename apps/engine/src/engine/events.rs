@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use alibi_base::codec;
+use alibi_base::wire;
 use alibi_onion::LinkId;
 use alibi_onion::client::{Cause, Ending, Event as WireEvent, Flaw};
 use alibi_protocol::advice::Answer;
@@ -134,7 +134,7 @@ impl Core {
             WireEvent::Crowded { hop } => self.leave(id, Left::Full { hop: hop as u8 }, turn),
             WireEvent::Control(bytes) => {
                 circuit.health.heard_endpoint(turn.now);
-                codec::decode(&bytes).into_iter().for_each(|message| self.hear(id, message, turn));
+                wire::read(&bytes).into_iter().for_each(|message| self.hear(id, message, turn));
             }
             WireEvent::Closed(ending) => self.closed(id, &ending, turn),
         }

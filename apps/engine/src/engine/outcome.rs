@@ -1,6 +1,6 @@
 //! What becomes of a round trip that has left: its reply, its claim, and what it shows of its circuit.
 
-use alibi_base::{Stamp, codec};
+use alibi_base::{Stamp, wire};
 use alibi_onion::LinkId;
 use alibi_onion::client::{Flaw, Passage, Trip};
 use alibi_proof::Timings;
@@ -95,7 +95,7 @@ impl Core {
             turn.wire(Wiring::Ask(id));
             proving.reply_cells = proving.course.cells(reply);
             *cells += proving.reply_cells;
-            let reply = codec::decode(reply).unwrap_or(Reply::Failed(Failure::Malformed));
+            let reply = wire::read(reply).unwrap_or(Reply::Failed(Failure::Malformed));
             self.streams.replied(&attempt.offer.request, &reply, proving.instance, turn.now);
             let reply = self.prospects.qualified(endpoint, &attempt.offer.request, reply);
             turn.tell(Event::Replied { tag: attempt.offer.tag, reply });

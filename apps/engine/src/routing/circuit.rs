@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use alibi_base::{Hash, Identity, Peer, PublicKey, Stamp, codec};
+use alibi_base::{Hash, Identity, Peer, PublicKey, Stamp, wire};
 use alibi_onion::client::{Route, Trip};
 use alibi_onion::{Binding, ClientCircuit, LinkId, Outgoing};
 use alibi_proof::{Policy, Reason, Timing, Timings};
@@ -344,7 +344,7 @@ impl Circuit {
 
     /// Queues a control message. One that finds no room is as good as lost, and whoever asks asks again.
     pub fn say(&mut self, message: &Up, deadline: Stamp) {
-        self.wire.send_control(codec::encode(message), deadline).ok();
+        self.wire.send_control(wire::write(message), deadline).ok();
         // A cell holds two anchors' entries with their paths, or one and the head.
         self.wire.send_early(if let Up::Lease(request) = message { 1 + request.landmarks.len() as u8 / 2 } else { 1 });
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use alibi_base::{Hash, Identity, Stamp, codec};
+use alibi_base::{Hash, Identity, Stamp, wire};
 use alibi_onion::client::Trip;
 use alibi_onion::endpoint::{Decision, Event, Handle};
 use alibi_onion::{Endpoint, Incoming};
@@ -72,6 +72,16 @@ pub struct Bureau {
     pub replies: Vec<(Stamp, Handle, Trip, Reply)>,
     /// Answers: when each is ready, and how long it may then wait for a cell.
     pub answers: Vec<(Stamp, Handle, Down, Stamp)>,
+    /// It adds this to every reply and answer.
+    pub news: Option<News>,
+}
+
+/// A field of a later release, which a client may skip.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct News(pub u8);
+
+impl wire::Extra for News {
+    const NUMBER: u32 = 1_000;
 }
 
 pub fn snapshot_key() -> Identity {
@@ -101,15 +111,15 @@ impl Bureau {
                         self.replies.push((now + self.service_time, circuit, trip, reply));
                     }
                 }
-                Event::Control { circuit, message } => self.answer(circuit, codec::decode(&message).unwrap(), now),
+                Event::Control { circuit, message } => self.answer(circuit, Up::read(&message).unwrap(), now),
                 Event::Closed { .. } => {}
             }
         }
         for (_, circuit, trip, reply) in self.replies.extract_if(.., |(ready, ..)| *ready <= now) {
-            endpoint.reply(circuit, trip, codec::encode(&reply)).ok();
+            endpoint.reply(circuit, trip, wire::write_with(&reply, self.news.as_ref())).ok();
         }
         for (_, circuit, answer, deadline) in self.answers.extract_if(.., |(ready, ..)| *ready <= now) {
-            endpoint.send_control(circuit, codec::encode(&answer), deadline).ok();
+            endpoint.send_control(circuit, wire::write_with(&answer, self.news.as_ref()), deadline).ok();
         }
     }
 

@@ -103,6 +103,13 @@ fn claims_cost_few_packets_and_are_saved_within_a_bounded_time() {
 }
 
 #[test]
+fn a_later_releases_extras_are_skipped_in_replies_and_answers() {
+    let mut sim = Sim::new(1, |_| {});
+    sim.bureau.news = Some(bureau::News(7));
+    assert!(sim.try_one().is_proved());
+}
+
+#[test]
 fn nothing_lingers_once_she_closes() {
     for seed in 0..10 {
         let mut sim = working_with(seed, |_| {});
