@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use alibi_sim::{Alert, Cause};
 use alibi_world::{Action, Client, Endpoint, Event, Hijack, LastMile, Node, Place, Policy, Relay, Settings, World};
+use serde_json::Value;
 
 const MADRID: Place = Place { lat: 40.42, lon: -3.70 };
 const PARIS: Place = Place { lat: 48.86, lon: 2.35 };
@@ -40,14 +41,20 @@ fn world(seed: u64, duration_s: f64, last_mile: LastMile, rates_per_minute: &[f6
     }
 }
 
-/// Diverts all that the reporters send, or all that comes to the bureau. Returns how long each reporter's alert took to be due.
-fn divert(seed: u64, last_mile: LastMile, at_bureau: bool) -> Vec<f64> {
+/// Diverts all that the reporters send, or all that comes to the bureau.
+fn diverted(seed: u64, last_mile: LastMile, at_bureau: bool) -> World {
     let mut world = world(seed, DIVERTED_S.end + 10.0, last_mile, &[120.0, 600.0, 6_000.0]);
     let (country, for_s) = (world.clients[0].policy.never.iter().next().unwrap(), DIVERTED_S.end - DIVERTED_S.start);
     let own_links = (0..world.clients.len()).map(|client| (Some(Node::Client(client)), None));
     let links = if at_bureau { vec![(None, Some(Node::Endpoint(0)))] } else { own_links.collect() };
     let hijack = |(from, to)| Action::Hijack(Hijack { country, share: 1.0, for_s, within_km: None, from, to });
     world.events = links.into_iter().map(|link| Event { at_s: DIVERTED_S.start, action: hijack(link) }).collect();
+    world
+}
+
+/// How long each reporter's alert takes to be due.
+fn divert(seed: u64, last_mile: LastMile, at_bureau: bool) -> Vec<f64> {
+    let world = diverted(seed, last_mile, at_bureau);
     let findings = alibi_sim::simulate(&world, None).unwrap();
     assert_eq!(findings.summary.broken_promises(), [""; 0]);
     for alert in &findings.alerts {
@@ -252,21 +259,59 @@ fn a_small_diversion_on_a_mobile_link_reaches_the_log_as_does_one_that_meets_a_s
     }
 }
 
-fn assert_every_diversion_on_a_mobile_link_alerts(seeds: impl IntoIterator<Item = u64>) {
-    let is_missed = |seed: &u64| divert(*seed, mobile(), true).iter().any(|took_s| took_s.is_infinite());
-    assert_eq!(Vec::from_iter(seeds.into_iter().filter(is_missed)), [0; 0], "these seeds raise no alert");
+/// Whether she was refused during the diversion, and none of her round trips was under way at any time in it.
+fn sent_nothing(world: &World, client: usize) -> bool {
+    let folder = tempfile::tempdir().unwrap();
+    alibi_sim::simulate(world, Some((folder.path(), 1.0))).unwrap();
+    let history = std::fs::read_to_string(folder.path().join("history.jsonl")).unwrap();
+    let trips = history.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let hers = Vec::from_iter(trips.filter(|trip| trip["client"] == *world.clients[client].name));
+    let time_s = |trip: &Value, field: &str| trip[field].as_f64().map(|us| us / 1e6);
+    let was_refused =
+        |trip: &Value| trip["outcome"] == "refused" && DIVERTED_S.contains(&time_s(trip, "offered_us").unwrap());
+    let was_under_way = |trip: &Value| {
+        time_s(trip, "sent_us").is_some_and(|sent_s| sent_s < DIVERTED_S.end)
+            && time_s(trip, "replied_us").is_none_or(|replied_s| replied_s >= DIVERTED_S.start)
+            && time_s(trip, "saved_us").is_none_or(|saved_s| saved_s >= DIVERTED_S.start)
+    };
+    hers.iter().any(was_refused) && !hers.iter().any(was_under_way)
+}
+
+fn assert_every_diversion_of_payload_on_a_mobile_link_alerts(seeds: Range<u64>) {
+    for seed in seeds {
+        for (client, took_s) in divert(seed, mobile(), true).into_iter().enumerate() {
+            let is_right = took_s.is_finite() || sent_nothing(&diverted(seed, mobile(), true), client);
+            assert!(is_right, "seed {seed}: reporter {client} raises no alert");
+        }
+    }
+}
+
+/// Some miss the limit by no more than jitter.
+#[test]
+fn so_does_every_one_on_a_mobile_link_in_a_hundred_worlds() {
+    assert_every_diversion_of_payload_on_a_mobile_link_alerts(1_000..1_100);
 }
 
 #[test]
-fn so_does_one_that_misses_the_limit_by_no_more_than_jitter() {
-    assert_every_diversion_on_a_mobile_link_alerts([1_101]);
+fn so_does_every_one_in_a_second_hundred() {
+    assert_every_diversion_of_payload_on_a_mobile_link_alerts(1_100..1_200);
+}
+
+#[test]
+fn so_does_every_one_in_a_third_hundred() {
+    assert_every_diversion_of_payload_on_a_mobile_link_alerts(1_200..1_300);
+}
+
+#[test]
+fn a_reporter_whose_payload_was_diverted_is_not_taken_for_one_who_sent_nothing() {
+    assert!(!sent_nothing(&diverted(1_101, mobile(), true), 4));
 }
 
 /// A stall has just stopped her circuit, and no new one passes its probes. So none of her payload is diverted.
 #[test]
-#[should_panic(expected = "these seeds raise no alert")]
+#[should_panic(expected = "a known issue")]
 fn known_issue_so_does_one_that_begins_while_she_has_no_circuit() {
-    assert_every_diversion_on_a_mobile_link_alerts([1_131]);
+    assert!(divert(1_131, mobile(), true).iter().all(|took_s| took_s.is_finite()), "a known issue");
 }
 
 #[test]
