@@ -44,6 +44,13 @@ These are from seeds 7000 on, which were run once, after the tuning. The reporte
 
 The desk's asking adds up to two seconds. The median was about 4 s in 0.8.0, which gave no false alerts in these worlds.
 
+## A desk that was stopped
+
+At first it raised one alert for each reporter, story and day, beside the shifts. On real processes a diversion of 300 ms under `echo` gives an outage and no shift.
+So of two diversions, 75 s apart, a desk that had been stopped showed only the first. It now raises one for each circuit, and for each outage.
+One for each session would merge a whole day of a proxy. Splitting at each Proved receipt fails because an outage overtakes the claims that wait.
+The cost is more alerts than a watching desk would have raised, if a reporter lost several circuits within a minute.
+
 ## What is left
 
 - **TCP.** A circuit that stops is reset at once, so that no kernel resends its payload. Nothing can then clear its last round trips. Keeping it open once both kernels have acknowledged all its payload might mend that. It was not built.

@@ -35,6 +35,9 @@ pub struct Alert {
     pub sender: String,
     pub sender_key: PublicKey,
     pub bureau: String,
+    /// The hash of its circuit's context. Release 0.8.0 kept none.
+    #[serde(default)]
+    pub circuit: Option<Hash>,
     /// When the log saved it. The log keeps no finer time.
     pub day: String,
     /// When this desk learned of it, in milliseconds since 1970.
@@ -128,6 +131,7 @@ impl Sighting<'_> {
             sender: sender.into(),
             sender_key: context.session.client,
             bureau: context.endpoint_name.clone(),
+            circuit: Some(context.hash()),
             day: day.to_string(),
             seen_ms,
             is_live,
@@ -142,12 +146,17 @@ impl Sighting<'_> {
 impl Alert {
     /// Whether the editor, who has this one before her, learns nothing from the other.
     ///
-    /// The log keeps no time of day, so only a desk that was watching can tell that two were close. What it missed makes an
-    /// alert for each shift, and otherwise one for each day.
+    /// The log keeps no time of day, so only a desk that was watching can tell that two were close. One that was not goes by
+    /// circuits, since a client leaves one that stays late. A circuit has a second shift or outage only after it has recovered.
     fn covers(&self, other: &Self) -> bool {
         let is_close = match (self.is_live, other.is_live) {
             (true, true) => true,
-            (false, false) => other.cause != Cause::Shift && self.day == other.day,
+            (false, false) if self.day == other.day => match (self.cause, other.cause) {
+                (_, Cause::Shift) | (Cause::Outage, Cause::Outage) => false,
+                // These say nothing of a circuit, and a command may make one each time that it runs.
+                (Cause::Other, Cause::Other) => true,
+                _ => self.circuit == other.circuit,
+            },
             _ => false,
         };
         self.sender_key == other.sender_key
@@ -212,6 +221,7 @@ mod tests {
             sender,
             sender_key,
             bureau,
+            circuit: None,
             day,
             seen_ms,
             is_live,
@@ -237,12 +247,27 @@ mod tests {
         assert_eq!([1, 2, 1].map(|id| alerts.add(Alert { is_live: false, ..alert(id, 1, 0) })), [true, true, false]);
     }
 
+    fn are_news_when_missed<const N: usize>(records: [(Cause, u8, &str); N]) -> [bool; N] {
+        let (mut alerts, mut id) = (Alerts::default(), 0);
+        records.map(|(cause, circuit, day)| {
+            id += 1;
+            let (circuit, day) = (Some(Hash([circuit; 32])), day.into());
+            alerts.add(Alert { is_live: false, cause, circuit, day, ..alert(id, 1, 0) })
+        })
+    }
+
     #[test]
-    fn one_reporters_unproved_round_trips_that_a_desk_missed_make_one_alert_for_each_day() {
-        let mut alerts = Alerts::default();
-        let missed =
-            |(id, day): (u8, &str)| Alert { is_live: false, cause: Cause::Lost, day: day.into(), ..alert(id, 1, 0) };
-        assert_eq!([(1, "a"), (2, "a"), (3, "b")].map(|it| alerts.add(missed(it))), [true, false, true]);
+    fn each_diversion_that_a_desk_missed_makes_an_alert_of_its_own() {
+        use Cause::{Late, Lost, Outage};
+        assert_eq!(are_news_when_missed([(Outage, 1, "a"), (Outage, 2, "a"), (Outage, 2, "a")]), [true; 3]);
+        assert_eq!(are_news_when_missed([(Lost, 1, "a"), (Late, 2, "a"), (Late, 2, "b")]), [true; 3]);
+    }
+
+    #[test]
+    fn one_circuits_unproved_round_trips_that_a_desk_missed_make_one_alert() {
+        use Cause::{Late, Lost, Other, Outage};
+        assert_eq!(are_news_when_missed([(Outage, 1, "a"), (Lost, 1, "a"), (Late, 1, "a")]), [true, false, false]);
+        assert_eq!(are_news_when_missed([(Other, 1, "a"), (Other, 2, "a"), (Late, 3, "a")]), [true, false, true]);
     }
 
     #[test]
