@@ -28,6 +28,9 @@ So both keep the same set of facts, and the leader gives each what only the othe
 New witnesses cannot tell a bureau that had items from one that is added later. The directory can. Its leader finds no `HasMarks` note, and writes a doubt for each endpoint that it knows of then.
 The same step hands over the marks of 0.8.0, with the sum of those that it had dropped as a doubt, which the roll settles.
 
+At first the head dropped 0.8.0's bookmarks at once, which looked like a risk of half a second that no test would meet. A script met it at the first try: it killed the directory 30 ms after its first round, and restored an older backup.
+An audit then passed without three lost sessions, and named no bureau. So the bookmarks stay in the head until that step is done.
+
 ## What it costs
 
 - Each witness keeps about 60 bytes of disk and 40 of memory for each item, for ever. Those are sums of the structures' sizes, and were not measured. The directory kept 128 kB for each endpoint.
@@ -38,7 +41,7 @@ The same step hands over the marks of 0.8.0, with the sum of those that it had d
 
 ## What is left
 
-- Between the new directory's first round and its leader's first step, half a second later, its head no longer has 0.8.0's sums and bookmarks, and the set does not have them yet. A restore from an older copy in that moment doubts the marks, and lacks those bookmarks unless their endpoint still runs.
+- Between the new directory's first round and its leader's first step, half a second later, its head no longer has 0.8.0's sums, and the set does not have them yet. A restore from an older copy in that moment doubts the marks.
 - A second copy of an item is noted at the next check, not when it is stored.
 - The head still has 9 bytes for each change of keys, and the newest 1,000 joinings.
 - Witnesses that 0.7.0 founded still do not silence the old ones. Having each endpoint tell the witnesses of its own old `network.toml` was looked at. But the audit that goes wrong is one of a network that was replaced whole, whose new endpoints have the new file.

@@ -121,7 +121,7 @@ impl Bureaus {
         }
     }
 
-    fn deposits(&self) -> impl Iterator<Item = &Kept> {
+    pub(crate) fn deposits(&self) -> impl Iterator<Item = &Kept> {
         self.0.iter().filter_map(|fact| if let Fact::Deposit(kept) = fact { Some(kept) } else { None })
     }
 

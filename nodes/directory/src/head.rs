@@ -28,7 +28,17 @@ pub(crate) struct Head {
 }
 
 impl Head {
-    /// Release 0.8 had deposits follow it.
+    /// The deposits follow it, as far as they fit.
+    pub fn encode<'a>(&self, deposits: impl Iterator<Item = &'a Kept>) -> Vec<u8> {
+        let mut bytes = codec::encode(self);
+        for deposit in deposits.map(codec::encode) {
+            if bytes.len() + deposit.len() <= alibi_witness::MAX_HEAD {
+                bytes.extend(deposit);
+            }
+        }
+        bytes
+    }
+
     pub fn decode(bytes: &[u8]) -> io::Result<(Self, Vec<Kept>)> {
         let ((head, mut rest), mut deposits) = (codec::decode_prefix(bytes).map_err(io::Error::other)?, Vec::new());
         while !rest.is_empty() {

@@ -235,7 +235,8 @@ impl Machine for State {
     }
 
     fn head(&self) -> Vec<u8> {
-        codec::encode(&Head::of(self))
+        // Until the first `Vouch`, the witnesses' notes may lack those that release 0.8 kept.
+        Head::of(self).encode(self.bureaus.deposits().filter(|_| self.vouched.is_none()))
     }
 
     fn descends_from(&self, head: &[u8]) -> io::Result<bool> {

@@ -151,7 +151,9 @@ mod tests {
     use alibi_replica::Machine;
 
     use super::*;
+    use crate::bureaus::Kept;
     use crate::bureaus::tests::{deposit, endpoint};
+    use crate::head::Head;
     use crate::state::tests::{Lone, blank};
 
     fn keeper(lone: &Lone) -> Arc<Keeper> {
@@ -162,6 +164,7 @@ mod tests {
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn a_directory_that_knows_nothing_gets_every_bookmark_from_the_witnesses_and_no_head_has_any() {
         let (lone, restored, key) = (Lone::start().await, Lone::start().await, Identity::generate());
+        keeper(&lone).bring_in_step().await.unwrap();
         for byte in 0..40 {
             let call = Leave::Bookmark(deposit(0, &[byte; 4000], &key));
             assert_eq!(keeper(&lone).leave(PublicKey([1; 32]), call, &[key.public()]).await, Ok(true));
@@ -175,6 +178,23 @@ mod tests {
         keeper(&restored).bring_in_step().await.unwrap();
         assert_eq!(restored.witnesses.recall::<Fact>(Topic::Bureaus, WITNESS_TIME).await.unwrap().len(), 41);
         tokio::join!(lone.replica.stop(), restored.replica.stop());
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn an_earlier_releases_bookmarks_stay_in_the_head_until_the_witnesses_have_them() {
+        let lone = Lone::start().await;
+        let kept = |byte| Kept { shard: 0, endpoint: PublicKey([1; 32]), bookmark: vec![byte; 4000] };
+        let head = || lone.replica.local(State::head).unwrap();
+        for byte in 0..20 {
+            lone.replica.propose(&Command::Deposit(kept(byte))).await.unwrap();
+        }
+        assert!(head().len() <= alibi_witness::MAX_HEAD);
+        assert_eq!(Head::decode(&head()).unwrap().1, Vec::from_iter((0..16).map(kept)));
+        keeper(&lone).bring_in_step().await.unwrap();
+        assert_eq!(head(), blank().0.head());
+        let noted = lone.witnesses.recall::<Fact>(Topic::Bureaus, WITNESS_TIME).await.unwrap();
+        assert!((0..20).all(|byte| noted.contains(&Fact::Deposit(kept(byte)))));
+        lone.replica.stop().await;
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
