@@ -77,7 +77,7 @@ impl Fault {
             Self::Unclosed => "Sessions cut short, with no closing count, so their last round trips may be missing",
             Self::Miscounted => "Sessions whose closing count is less than their receipts show",
             Self::Pruned => "Pruned parts of the log on these dates, which may have held more",
-            Self::Restored => "Shards that were restored, and may have lost receipts of these dates",
+            Self::Restored => "Shards that were restored or lost disks, and may have lost receipts of these dates",
             Self::NewWitnesses => "The witnesses of these dates were lost, so the log may have lost receipts unseen",
             Self::Disowned => "Round trips whose proofs rest on an anchor that the operator has disowned",
             Self::OtherCase => "Labels that differ from one of these stories' only in case, and were not audited",

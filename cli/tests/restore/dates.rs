@@ -29,7 +29,7 @@ impl Network {
     /// Waits until the shard has noted the date of its restore.
     fn await_dated_restore(&self) {
         eventually("the restore's date", || match self.audit_day(0) {
-            ran if ran.out.contains("restored on") && !ran.out.contains("restored just now") => Ok(()),
+            ran if ran.out.contains("runs on disks") && !ran.out.contains("restored just now") => Ok(()),
             other => Err(other),
         });
     }
@@ -69,7 +69,7 @@ fn receipts_and_losses_take_the_date_of_a_majority_of_the_shard() {
             switch.step_date(port, 30);
         }
     }
-    eventually("the restore's date", || network.audit_day(30).out.find("restored on").ok_or(()));
+    eventually("the restore's date", || network.audit_day(30).out.find("runs on disks").ok_or(()));
     for sound in [5, 33].map(|day| network.audit_day(day)) {
         assert!(!sound.out.contains("restored"), "{sound:?}");
     }
@@ -158,7 +158,7 @@ fn a_loss_leaves_out_the_days_to_come_before_a_misdated_one() {
     save_a_misdated_receipt(&network, &switch);
     network.put_shard_on("backup/log-0");
     network.own_up();
-    eventually("the restore's date", || network.audit_day(5).out.find("restored on").ok_or(()));
+    eventually("the restore's date", || network.audit_day(5).out.find("runs on disks").ok_or(()));
     let audit = network.audit_day(3);
     assert!(!audit.out.contains("may have lost receipts"), "{audit:?}");
 }

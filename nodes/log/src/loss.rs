@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Filter;
 
-/// A shard was restored, so it may lack receipts that it had saved on these days.
+/// A shard was restored, went back or had replicas forced out, so it may lack receipts that it had saved on these days.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
     /// The first day of which the copy may lack some, if that is known.
@@ -46,7 +46,7 @@ impl fmt::Display for Loss {
         let from = self.from.map(|from| format!(" from {from}")).unwrap_or_default();
         match self.to {
             Self::UNDATED => write!(f, "restored just now, and may lack any receipt{from}"),
-            to => write!(f, "restored on disks that may lack receipts{from} through {to}"),
+            to => write!(f, "it runs on disks that may lack receipts{from} through {to}"),
         }
     }
 }
