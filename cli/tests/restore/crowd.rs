@@ -14,7 +14,7 @@ const CROWD: usize = 9000;
 impl Network {
     /// Invites a crowd from a file as Windows saves one, and has the first and the last join under their own names.
     fn invite_crowd(&self, first: &str, last: &str) {
-        let others = String::from_iter((2..CROWD).map(|number| format!("after {first}, {number}\r\n")));
+        let others = String::from_iter((2..CROWD).map(|number| format!("after {first} {number}\r\n")));
         fs::write(self.path("names"), format!("\u{feff}{first} \r\n{others}\r\n{last}")).unwrap();
         let told = self.run(&["admin", "invite", "--names", "names"]).ok();
         let lines = Vec::from_iter(told.lines().map(|line| line.split_once('\t').unwrap()));
