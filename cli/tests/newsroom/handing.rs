@@ -215,3 +215,15 @@ fn a_kept_item_goes_again_if_its_bureau_loses_it_but_not_if_that_removes_it() {
     room.run(&format!("outbox --home ana --remove {item}")).ok();
     assert_eq!(room.keeping(), [""; 0]);
 }
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_revoked_editors_folder_that_still_has_her_spare_learns_of_no_later_item() {
+    let room = Newsroom::start();
+    room.run("admin revoke edna").ok();
+    room.add_editor("fay", STORY);
+    let later = room.seal("--message later");
+    room.tend_outbox();
+    fs::rename(room.path("edna/spare.key"), room.path("edna/identity.key")).unwrap();
+    assert!(!room.run("desk hand-over --home edna --story harbour").out.contains(&later), "a known issue");
+}
