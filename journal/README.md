@@ -160,6 +160,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Refusing at the door](the-door.md)
 - [What a client waits for after a death](holds-after-a-death.md)
 - [A flood of set-ups](a-flood-of-set-ups.md)
+- [A cold start](cold-start.md)
 
 ## Speed and scale
 
@@ -217,3 +218,4 @@ An entry describes the code as it was then, and later entries replace some earli
 - [The demo and the worlds' tests on a busy machine](tests-on-a-busy-machine.md)
 - [Tests that fail at random](tests-that-fail-at-random.md)
 - [A test excuses a late message only on evidence](excuses-need-evidence.md)
+- [Trying to get a false certificate](breaking-the-answers.md)
