@@ -22,3 +22,14 @@ So reading is right as soon as the entry is witnessed, and deleting is only hous
 A held segment's other receipts stay on the disks, hidden, until the hold ends; under 0.8.0 they stayed readable.
 
 **How it was checked.** A seeded model in `machine/tests/keeping.rs` saves, archives, holds, prunes, rolls back, restores with and without the stores, and salvages. After each step, all that can be read must be unpruned, and all that is unpruned must be readable or on a day that is on record as lost. It held for 600 seeds of 40 steps.
+
+**What real processes then showed.** A second model ran beside real networks, half of them begun under release 0.8.0 and upgraded midway. It killed commands and nodes in mid-prune, mid-restore and mid-salvage while two reporters sent. With a reading of the old code, it found four faults.
+
+| Fault | Mend |
+|---|---|
+| A salvage ignored the ledger in its source. With every other copy lost, it brought back a pruned receipt and not the hold. | It merges that ledger first. |
+| Release 0.8.0 had deleted an archived segment on a day with a loss. A restore from an older copy under a hold then missed the object, and every audit of that day stopped with an error. A later hold could also bring such a segment's receipts back. | No entry can say which history was meant, but the operator's folder can. A restore or salvage of a copy that 0.8.0 left repeats the deletions that are sure to be its own. |
+| The entry for 0.8.0's prune of the stores kept only what was held at the upgrade. | It keeps what was held at the prunes too. |
+| A salvage of a backup that had lost its folder `archive` said that there was nothing to take back. | It fails, and names the days. |
+
+The seeded model had its own copy of the rule for holds with dates, which left out lost days. One test passed only by that copy. Both now call the shard's own functions.

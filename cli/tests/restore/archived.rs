@@ -14,7 +14,7 @@ fn chunks_in(folder: &Path) -> Vec<PathBuf> {
 
 impl Network {
     /// Its replicas then keep no segment at all.
-    fn archive_in(&mut self, stores: [&str; 2]) {
+    pub(crate) fn archive_in(&mut self, stores: [&str; 2]) {
         let told = self.list_stores(stores);
         self.stop("log");
         self.start_listed(&told);
@@ -44,7 +44,7 @@ impl Network {
     }
 
     /// The same for replicas that may not have written their files yet. A backup shows what they have.
-    fn prove_and_drop(&self, story: &str) {
+    pub(crate) fn prove_and_drop(&self, story: &str) {
         self.await_send_of(story);
         eventually("all is dropped", || {
             let probe = format!("probe-{}", rand::random::<u32>());

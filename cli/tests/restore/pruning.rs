@@ -63,6 +63,44 @@ fn a_hold_that_is_lost_with_the_shard_the_witness_and_the_folder_still_keeps_its
     assert!(network.audit("harbour").1 >= 1);
 }
 
+#[test]
+fn a_backup_that_has_the_last_copy_of_a_hold_and_a_prune_gives_those_back_with_its_receipts() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.run(&["admin", "backup", "older"]).ok();
+    fs::copy(network.path("alibi-network/orders"), network.path("orders")).unwrap();
+    ["sued", "harbour"].iter().for_each(|story| _ = network.prove("ana", story, "hello"));
+    network.run(&["retention", "hold", "case", "--story", "sued"]).ok();
+    network.prune_everything();
+    network.run(&["admin", "backup", "newer"]).ok();
+    ["directory", "log"].iter().for_each(|group| _ = network.stop(group));
+    fs::copy(network.path("orders"), network.path("alibi-network/orders")).unwrap();
+    network.restore(&["older", "--group", "directory", "--group", "log-0", "--give-up-lost-orders"]);
+    network.run(&["admin", "salvage", "newer"]).ok();
+    assert!(network.audit("sued").1 >= 1 && network.audit("harbour").1 == 0);
+    assert!(network.run(&["retention", "show"]).ok().contains("hold \"case\""));
+}
+
+#[test]
+fn a_salvage_fails_if_the_backup_has_lost_its_archive() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.run(&["admin", "backup", "older"]).ok();
+    network.archive_in(["a", "b"]);
+    network.prove_and_drop("later");
+    network.run(&["admin", "backup", "newer"]).ok();
+    network.stop("log");
+    for store in ["a", "b"].map(|store| network.path(store)) {
+        fs::remove_dir_all(&store).and_then(|()| fs::create_dir(store)).unwrap();
+    }
+    network.restore(&["older", "--group", "log-0", "--without-archive"]);
+    fs::rename(network.path("newer/archive"), network.path("away")).unwrap();
+    network.run(&["admin", "salvage", "newer"]).fails(1, "is damaged");
+    fs::rename(network.path("away"), network.path("newer/archive")).unwrap();
+    network.run(&["admin", "salvage", "newer"]).ok();
+    assert!(network.audit("later").1 >= 1);
+}
+
 /// Each has the stories `harbour` and `lost`, and the shard only the first.
 fn with_data_set_aside() -> (Network, Vec<PathBuf>) {
     let mut network = Network::start();

@@ -47,7 +47,7 @@ pub use node::{Config, Server, create, run};
 pub use released_mark::pass_on_marks;
 pub use restoring::{Plan, Restoring};
 pub use retention::{Pruned, SignedPruned};
-pub use salvaging::{Salvaged, salvage};
+pub use salvaging::{Remains, Salvaged};
 pub use shards::{Pinned, Shards, is_archived};
 pub use status::{Status, Totals};
 pub use store::{Snapshots, TILE_LEAVES, with_eve};

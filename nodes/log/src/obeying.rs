@@ -6,16 +6,16 @@ use std::sync::Arc;
 
 use alibi_base::PublicKey;
 use alibi_directory::retention::{Cut, Ledger};
-use alibi_records::receipts::{Day, SessionId};
+use alibi_records::receipts::SessionId;
 use alibi_replica::Unavailable;
 use alibi_rpc::Node;
 
 use crate::calls::{Followed, GetLegacy, GiveCut, HeldSessions, IdleHolds, Refusal, Reply, Retain, Retained};
-use crate::keeping::holding::{idle, misdated, sessions};
+use crate::keeping::holding::{self, held, idle, misdated};
 use crate::machine::{Command, Log, Outcome};
 use crate::reading::{Reading, unavailable};
 use crate::store::{Segment, Source};
-use crate::{Filter, Loss, salvaging};
+use crate::{Loss, salvaging};
 
 pub fn serve(node: &Node, log: &Arc<Reading>, operator: impl Fn(&PublicKey) -> bool + Clone + Send + Sync + 'static) {
     let it = log.clone();
@@ -80,24 +80,14 @@ async fn give_cut(log: Arc<Reading>, GiveCut { before, date }: GiveCut) -> Reply
 
 async fn held_sessions(log: Arc<Reading>, HeldSessions { hold, after }: HeldSessions) -> Reply<Option<Vec<SessionId>>> {
     search(log, move |files, segments, losses| {
-        let is_whole = !losses.iter().any(|loss| loss.touches(&hold));
-        let held = is_whole.then(|| sessions(files, segments, &hold, |day| hold.takes_day(day)).ok()).flatten();
+        let held = held(files, segments, losses, &hold);
         Ok(held.map(|held| held.into_iter().filter(|it| Some(*it) > after).take(HeldSessions::MOST).collect()))
     })
     .await
 }
 
 async fn followed(log: Arc<Reading>, Followed { hold, before }: Followed) -> Reply<BTreeSet<SessionId>> {
-    search(log, move |files, segments, losses| {
-        let is_outside = |day: Day| day < before && !hold.takes_day(day);
-        let last = Day(before.0.saturating_sub(1));
-        let is_whole =
-            !losses.iter().any(|loss| (loss.from.unwrap_or_default().0..=loss.to.min(last).0).map(Day).any(is_outside));
-        let only = Filter { sessions: hold.sessions.clone(), ..Filter::default() };
-        let found = is_whole.then(|| sessions(files, segments, &only, is_outside).ok()).flatten();
-        Ok(found.or(only.sessions).unwrap_or_default())
-    })
-    .await
+    search(log, move |files, segments, losses| Ok(holding::followed(files, segments, losses, &hold, before))).await
 }
 
 /// Reads the segments' files.

@@ -65,7 +65,8 @@ impl Restoring<'_> {
             ledger = ledger.joined(&orders.convert_copy(&copy.legacy(shard), lost, finished, self.operator));
         }
         let keys = self.log_keys.iter().map(|key| Key::new(self.network.log_keys.first(), key, shard)).collect();
-        let mut commands = Vec::from_iter(self.absent_on.map(Command::Date));
+        let mut commands = copy.released_deletions(self.released.0, shard);
+        commands.extend(self.absent_on.map(Command::Date));
         commands.push(Command::Restored(Restored { head, awaits_archive: self.awaits_archive, keys }.into()));
         commands
             .extend(ledger.batches_beyond(copy.ledger()).into_iter().map(|entries| Command::Learn { shard, entries }));

@@ -10,7 +10,7 @@ use alibi_base::{Hash, PublicKey};
 use alibi_directory::retention::Ledger;
 use alibi_records::receipts::Day;
 use alibi_records::witness::Held;
-use alibi_replica::{Group, Unavailable};
+use alibi_replica::{Group, Machine, Unavailable};
 use alibi_rpc::{Call, Node};
 use alibi_stores::Store;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,7 @@ use crate::calls::Reply;
 use crate::keeping::bring;
 use crate::machine::{Adopting, Adoption, Command, Log, Outcome, Staging, Whence};
 use crate::reading::Reading;
+use crate::released::Orders;
 use crate::store::{Archive, Cover, Found, Likeness, Limits, Segment, Source};
 
 const CALL_TIME: Duration = Duration::from_secs(120);
@@ -76,24 +77,46 @@ pub(crate) fn serve(
     });
 }
 
-/// `archive` is a backup's store. Nothing is brought of which the ledger has pruned every receipt.
-pub async fn salvage(
-    mut source: alibi_replica::Source,
-    archive: Option<&Path>,
-    (number, shard): (u16, Group),
-    ledger: Ledger,
-) -> anyhow::Result<Salvaged> {
-    let store = archive.map(Store::in_folder).transpose()?;
-    // Whatever those would delete is left out by the ledger, if they ever took effect.
-    source.omit::<Log>(&Held::default(), |command, _| matches!(command, Command::Prune { .. }));
-    let runtime = Handle::current();
-    spawn_blocking(move || {
-        let compare = |call| Ok(runtime.block_on(shard.call(&call, CALL_TIME))??);
-        let order = |adopting| Ok(runtime.block_on(shard.call(&Bring(adopting), CALL_TIME))?);
-        let archive = store.map(|store| Archive::new(vec![store]).into());
-        give(&source.replay(&Limits::FORMAT_1)?, archive, (number, &ledger), compare, order)
-    })
-    .await?
+/// What a backup or an old disk has of one shard.
+pub struct Remains {
+    copy: Log,
+    archive: Option<Arc<Archive>>,
+}
+
+impl Remains {
+    /// `archive` is where a backup has its store. `released` is what earlier releases left in the operator's folder.
+    pub async fn read(
+        mut source: alibi_replica::Source,
+        archive: Option<&Path>,
+        shard: u16,
+        released: Orders,
+    ) -> anyhow::Result<Self> {
+        let archive = archive.map(Store::in_folder).transpose()?.map(|store| Archive::new(vec![store]).into());
+        // Whatever those would delete is left out by the ledger, if they ever took effect.
+        source.omit::<Log>(&Held::default(), |command, _| matches!(command, Command::Prune { .. }));
+        let replay = move || {
+            let mut copy: Log = source.replay(&Limits::FORMAT_1)?;
+            copy.released_deletions(&released, shard).into_iter().try_for_each(|it| copy.apply(it).map(drop))?;
+            io::Result::Ok(copy)
+        };
+        Ok(Self { copy: spawn_blocking(replay).await??, archive })
+    }
+
+    /// It may be the last copy of some entries.
+    pub fn ledger(&self) -> &Ledger {
+        self.copy.ledger()
+    }
+
+    /// Nothing is brought of which the ledger has pruned every receipt.
+    pub async fn salvage(self, (number, shard): (u16, Group), ledger: Ledger) -> anyhow::Result<Salvaged> {
+        let runtime = Handle::current();
+        spawn_blocking(move || {
+            let compare = |call| Ok(runtime.block_on(shard.call(&call, CALL_TIME))??);
+            let order = |adopting| Ok(runtime.block_on(shard.call(&Bring(adopting), CALL_TIME))?);
+            give(&self.copy, self.archive, (number, &ledger), compare, order)
+        })
+        .await?
+    }
 }
 
 pub(crate) fn give(

@@ -5,9 +5,8 @@ use std::path::{Path, PathBuf};
 
 use alibi_base::plural::counted;
 use alibi_base::{BadInput, Home, files};
-use alibi_directory::retention::Ledger;
-use alibi_log::Salvaged;
 use alibi_log::calls::Retain;
+use alibi_log::{Remains, Salvaged};
 use alibi_replica::{Source, examine};
 use anyhow::{Context, ensure};
 
@@ -23,9 +22,9 @@ const UNREADABLE: &str = "unreadable";
 impl Retention<'_> {
     /// `source` is as for a restore.
     pub async fn salvage(&self, source: &Path, mut tell: impl FnMut(String)) -> anyhow::Result<()> {
-        let (_still, (_, ledger)) = (hold_still(source)?, self.look().await?);
+        let _still = hold_still(source)?;
         self.session.folder.check_seal(source)?.into_iter().for_each(&mut tell);
-        let (found, mut unread) = (self.salvage_from(source, &ledger).await?, Vec::new());
+        let (found, mut unread) = (self.salvage_from(source).await?, Vec::new());
         ensure!(!found.is_empty(), files::blame(source, "has no copy of a shard of the log"));
         for (shard, salvaged) in found {
             tell(format!("log-{shard} took back {}.", counted(salvaged.receipts, "receipt")));
@@ -36,17 +35,20 @@ impl Retention<'_> {
     }
 
     /// What each shard got. The witnesses then hold all of that.
-    async fn salvage_from(&self, source: &Path, ledger: &Ledger) -> anyhow::Result<Vec<(u16, Salvaged)>> {
+    async fn salvage_from(&self, source: &Path) -> anyhow::Result<Vec<(u16, Salvaged)>> {
         let (folder, mut found) = (&self.session.folder, Vec::new());
         let asked = Restore { source: source.into(), ..Restore::default() };
-        let (copies, _) = folder.copies_in(&asked, &self.session.registers().await?.groups())?;
-        let archive = source.join(ARCHIVE).canonicalize().ok();
+        let (copies, is_backup) = folder.copies_in(&asked, &self.session.registers().await?.groups())?;
+        let archive = is_backup.then(|| source.canonicalize()).transpose()?.map(|backup| backup.join(ARCHIVE));
         for Copy { group, held, .. } in copies {
             let (Some(number), Some((data, _))) = (group.shard, held) else { continue };
             let unlisted = || BadInput(format!("{} has {group}, which the directory does not list", source.display()));
             let shard = self.shards.get(usize::from(number)).ok_or_else(unlisted)?.clone();
-            let copy = Source::open(&data, &folder.backup_keys()?)?;
-            found.push((number, alibi_log::salvage(copy, archive.as_deref(), (number, shard), ledger.clone()).await?));
+            let (copy, released) = (Source::open(&data, &folder.backup_keys()?)?, folder.orders()?.released);
+            let remains = Remains::read(copy, archive.as_deref(), number, released).await?;
+            // Its prunes must hide its receipts before anybody can read those, and its holds must keep them.
+            folder.learn_ledger(remains.ledger())?;
+            found.push((number, remains.salvage((number, shard), self.look().await?.1).await?));
             self.call(number.into(), &Retain::Look).await?;
         }
         Ok(found)
@@ -59,11 +61,11 @@ impl Retention<'_> {
             return Ok(());
         }
         // Only a prune deletes one, so no restore can then give its name to another.
-        let (_turn, (_, ledger)) = (files::take_turn(&folder.home().path().join("salvage.lock"))?, self.look().await?);
+        let _turn = files::take_turn(&folder.home().path().join("salvage.lock"))?;
         for (home, data) in folder.old_data()? {
             let (mut receipts, mut is_whole) = (0, !is_damaged(&data));
             for disk in disks_in(&data) {
-                match self.salvage_from(&disk, &ledger).await {
+                match self.salvage_from(&disk).await {
                     Ok(found) => found.iter().for_each(|(_, it)| {
                         (receipts, is_whole) = (receipts + it.receipts, is_whole && it.unread.is_empty())
                     }),

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use alibi_base::Identity;
-use alibi_directory::retention::{Body, Entry};
+use alibi_directory::retention::{Body, Entry, Ledger};
 use alibi_log::released::Hold;
 use alibi_log::{Plan, Restoring};
 use alibi_records::receipts::Day;
@@ -39,12 +39,7 @@ impl Folder {
             released: (&orders.released, &self.unconverted_prunes(shard)?),
         };
         let plan = restoring.plan()?;
-        // A folder has all that its retired keys signed, so any other entry of theirs is forged, or else harmless.
-        let keys = &self.network.operator_keys;
-        let signers_of =
-            |entry: &Entry| if let Body::Hold { .. } = entry.body { keys } else { &keys[keys.len() - 1..] };
-        let signed = plan.ledger.entries().filter(|it| !orders.ledger.has(it.id) && it.is_signed(signers_of(it)));
-        self.record(|orders| orders.ledger.add(signed.cloned()))?;
+        self.learn_ledger(&plan.ledger)?;
         if plan.ledger.holds().any(|(id, name, _)| name == Hold::STAND_IN && !orders.ledger.has(id)) {
             tell(format!(
                 "log-{shard} had a hold placed or released that the copy and this folder may both lack. Every receipt is \
@@ -56,6 +51,17 @@ impl Folder {
             tell(format!("log-{shard} takes back what its archive has once it runs, and serves nobody until then."));
         }
         Ok(plan)
+    }
+
+    /// Gives her copy of the ledger what one in a backup or on an old disk has.
+    pub(super) fn learn_ledger(&self, found: &Ledger) -> anyhow::Result<()> {
+        // A folder has all that its retired keys signed, so any other entry of theirs is forged, or else harmless.
+        let keys = &self.network.operator_keys;
+        let signers_of =
+            |entry: &Entry| if let Body::Hold { .. } = entry.body { keys } else { &keys[keys.len() - 1..] };
+        let own = self.orders()?.ledger;
+        let signed = found.entries().filter(|it| !own.has(it.id) && it.is_signed(signers_of(it)));
+        self.record(|orders| orders.ledger.add(signed.cloned()))
     }
 
     pub(super) fn unconverted_prunes(&self, shard: u16) -> anyhow::Result<Vec<alibi_log::released::Finished>> {

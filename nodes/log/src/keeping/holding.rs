@@ -6,8 +6,8 @@ use std::io;
 use alibi_directory::retention::Place;
 use alibi_records::receipts::{Day, SessionId};
 
-use crate::Filter;
 use crate::store::{Dictionaries, Naming, Segment, Source, with_eve};
+use crate::{Filter, Loss};
 
 /// The segments that are left from before that day, by the rule for those with no stamp.
 pub fn older(segments: &[Segment], before: Day, today: Day) -> impl Iterator<Item = &Segment> {
@@ -55,8 +55,31 @@ pub fn idle(files: &Source, segments: &[Segment], mut holds: Vec<Filter>) -> io:
     unread.filter(|_| !holds.is_empty()).map_or(Ok(holds), Err)
 }
 
+/// The sessions that a hold takes within its dates. `None` if some of those days are lost, or cannot be read.
+pub fn held(files: &Source, segments: &[Segment], losses: &[Loss], hold: &Filter) -> Option<BTreeSet<SessionId>> {
+    let is_whole = !losses.iter().any(|loss| loss.touches(hold));
+    is_whole.then(|| sessions(files, segments, hold, |day| hold.takes_day(day)).ok()).flatten()
+}
+
+/// Those of a hold's named sessions that may have a record before that day, and outside the hold's dates.
+pub fn followed(
+    files: &Source,
+    segments: &[Segment],
+    losses: &[Loss],
+    hold: &Filter,
+    before: Day,
+) -> BTreeSet<SessionId> {
+    let is_outside = |day: Day| day < before && !hold.takes_day(day);
+    let last = Day(before.0.saturating_sub(1));
+    let is_whole =
+        !losses.iter().any(|loss| (loss.from.unwrap_or_default().0..=loss.to.min(last).0).map(Day).any(is_outside));
+    let only = Filter { sessions: hold.sessions.clone(), ..Filter::default() };
+    let found = is_whole.then(|| sessions(files, segments, &only, is_outside).ok()).flatten();
+    found.or(only.sessions).unwrap_or_default()
+}
+
 /// The sessions that a filter takes in any letter case, in those segments that are `chosen` by their days.
-pub fn sessions(
+fn sessions(
     files: &Source,
     segments: &[Segment],
     filter: &Filter,

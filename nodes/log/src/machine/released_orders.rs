@@ -9,7 +9,7 @@ use alibi_base::{Hash, PublicKey};
 use alibi_records::receipts::{Attempt, Day};
 use serde::{Deserialize, Serialize};
 
-use super::{Log, State};
+use super::{Command, Log, State};
 use crate::keeping::holding::foreign_to;
 use crate::released::{Branch, FirstOrders, Hold, Legacy, Orders, Pruning};
 use crate::store::{Contents, Custody, Dictionaries, Entry, Naming, Object, Segment, items, with_eve};
@@ -60,6 +60,16 @@ impl Log {
             spared: (*self.state.spared).clone(),
             strays_pruned_before: self.catalogue().and_then(|catalogue| catalogue.strays_pruned_before),
         }
+    }
+
+    /// For a copy that such a release left. On a day with a loss, no entry of the ledger can say which history's segment
+    /// was deleted. The operator's folder can, so these delete each of the copy's that is sure to be the same.
+    pub(crate) fn released_deletions(&self, orders: &Orders, shard: u16) -> Vec<Command> {
+        let is_unstamped = |gone| self.still_has(gone).is_some_and(|it| self.state.segments[it].stamp.time == 0);
+        let forked =
+            orders.pruned.iter().filter(|it| it.forked && it.record.shard == shard && is_unstamped(&it.record));
+        let delete = |it: &Pruning| Command::PruneShared(it.record.clone(), it.branches.iter().copied().collect());
+        forked.filter(|_| !self.state.later.is_converted).map(delete).collect()
     }
 
     fn released_holds(&self) -> BTreeMap<String, Hold> {

@@ -174,7 +174,8 @@ impl<'a> Conversion<'a> {
             }
         }
         if let Some(last) = own.strays_pruned_before.and_then(|before| before.min(today).0.checked_sub(1)) {
-            let (by, keeps) = (self.operator.public(), self.keeps([]));
+            let held_then = self.finished.iter().filter(|it| it.shard == own.shard).flat_map(|it| &it.holds);
+            let (by, keeps) = (self.operator.public(), self.keeps(held_then));
             self.add(Body::Prune(Prune { by, date: today, reach: reach(own, Day(0)..=Day(last), kept), keeps }), 0);
         }
     }

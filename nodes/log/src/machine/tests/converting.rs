@@ -103,6 +103,50 @@ fn another_historys_segments_of_pruned_days_give_back_only_what_was_held() {
 }
 
 #[test]
+fn a_lost_receipt_that_was_held_at_a_prune_of_the_stores_is_salvaged_after_its_release() {
+    let (lost, mut log) = (log_of(&[(1, &[1, 2])]), blank());
+    restore_as_released(&mut log);
+    log.apply(archiving::begin()).unwrap();
+    hold(&mut log, "case", 1, Some(story(1)));
+    log.apply(Command::Archive(Archival::PruneStrays(Day(5)))).unwrap();
+    let finished = finished(&log, 5, vec![story(1)]);
+    hold(&mut log, "case", 2, None);
+    let mut world = upgrade(log, Stores::default(), &[finished]);
+    world.salvage(&lost);
+    assert_eq!(world.left(), [(1, 1)]);
+}
+
+/// Only the operator's folder can tell that copy from one of another history, whose receipts release 0.8 would have kept.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_later_hold_brings_back_nothing_that_release_0_8_pruned_from_another_folder_on_a_day_with_a_loss() {
+    let mut log = blank();
+    restore_as_released(&mut log);
+    released(&mut log, &[(1, &[1])]);
+    let copy = copy_of(&log);
+    delete_days(&mut log, &[1]);
+    let finished = finished(&log, 5, Vec::new());
+    hold(&mut log, "later", 1, Some(story(1)));
+    let mut world = upgrade(log, Stores::default(), &[finished]);
+    world.salvage(&copy);
+    assert_eq!(world.left(), [], "a known issue");
+}
+
+/// That release named what it kept by days and leaves alone.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_lost_segment_of_a_day_that_release_0_8_pruned_stays_away_although_a_kept_one_has_its_leaves() {
+    let (lost, mut log) = (log_of(&[(1, &[2])]), blank());
+    restore_as_released(&mut log);
+    released(&mut log, &[(1, &[1])]);
+    hold(&mut log, "case", 1, Some(story(1)));
+    let finished = finished(&log, 5, vec![story(1)]);
+    let mut world = upgrade(log, Stores::default(), &[finished]);
+    world.salvage(&lost);
+    assert_eq!(world.left(), [(1, 1)], "a known issue");
+}
+
+#[test]
 fn no_converted_prune_takes_a_stamped_segment_or_one_from_after_its_own_date() {
     let mut log = log_of(&[(1, &[1])]);
     delete_days(&mut log, &[1]);

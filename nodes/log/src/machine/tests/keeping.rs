@@ -66,6 +66,50 @@ fn a_hold_with_dates_keeps_its_eve_and_the_rest_of_its_sessions() {
 }
 
 #[test]
+fn the_rest_of_a_held_session_stays_although_a_restore_had_lost_it_or_the_holds_dates() {
+    // Client 6 has the same story as client 1.
+    let days: [(u16, &[u8]); 5] = [(1, &[1, 6, 2]), (4, &[1]), (5, &[3]), (8, &[1, 6]), (9, &[2])];
+    for (had, left) in [(3, &[(1, 1), (4, 1), (8, 1)][..]), (1, &[(1, 1), (1, 6), (4, 1), (8, 1), (8, 6)])] {
+        let mut world = World::new();
+        archived(&mut world, &days[..had]);
+        let copy = world.copy();
+        archived(&mut world, &days[had..]);
+        world.restore_blind(&copy);
+        world.hold(Filter { from: Some(Day(4)), to: Some(Day(4)), ..story(1) });
+        world.sees_stores.set(true);
+        world.prune(20, 20);
+        assert_eq!(world.left(), left, "the copy had {had} days");
+    }
+}
+
+#[test]
+fn a_segment_of_a_holds_dates_that_cannot_be_read_keeps_only_that_holds_stories_from_being_pruned() {
+    let mut world = World::new();
+    archived(&mut world, &[(1, &[6]), (2, &[2]), (5, &[1])]);
+    let day = world.key().folder.path(&Day(5).to_string());
+    let places = [0, 1].map(|store| (world.stores.folder(store).join(&day), world.stores.folder(2 + store)));
+    places.iter().for_each(|(place, away)| fs::rename(place, away).unwrap());
+    world.hold(Filter { from: Some(Day(5)), to: Some(Day(5)), ..story(1) });
+    world.prune(20, 20);
+    places.iter().for_each(|(place, away)| fs::rename(away, place).unwrap());
+    assert_eq!(world.left(), [(1, 6), (5, 1)]);
+}
+
+#[test]
+fn a_restore_with_new_witnesses_takes_back_what_the_archive_has_and_calls_no_later_day_whole() {
+    let mut world = World::new();
+    archived(&mut world, &[(1, &[1])]);
+    let copy = world.copy();
+    archived(&mut world, &[(2, &[2]), (3, &[3])]);
+    world.log.replace(copy);
+    let restored = Restored { head: None, awaits_archive: true, keys: vec![world.key()] };
+    world.log.get_mut().apply(Command::Restored(restored.into())).unwrap();
+    resume(&world).unwrap();
+    world.order(Command::Date(Day(6)), false).unwrap();
+    assert_eq!((world.left().len(), world.failing()), (3, vec![3, 4, 5, 6]));
+}
+
+#[test]
 fn a_segment_under_a_slow_date_waits_for_its_true_day_and_one_under_a_fast_date_holds_up_no_other() {
     let mut world = World::new();
     [(1, 1), (9, 2), (2, 3), (900, 4), (3, 5)].iter().for_each(|(day, client)| _ = world.save(*day, &[*client]));
@@ -214,8 +258,9 @@ fn an_adopted_or_salvaged_segment_has_its_rows_for_items() {
 
 #[test]
 fn no_restore_brings_back_a_pruned_receipt_that_lies_beside_a_held_one() {
-    let dated = Filter { from: Some(Day(4)), ..story(1) };
-    for (hold, left) in [(story(1), &[(1, 1), (4, 6)][..]), (dated, &[(4, 6)])] {
+    let (from, both) = (|day| Filter { from: Some(Day(day)), ..story(1) }, &[(1, 1), (4, 6)][..]);
+    // A hold whose dates are lost at the prune keeps its story on every day.
+    for (hold, left) in [(story(1), both), (from(4), both), (from(6), &[])] {
         for is_archived in [false, true] {
             let (mut world, empty) = (World::new(), blank());
             [(1, &[1, 2][..]), (4, &[6, 3])].iter().for_each(|(day, clients)| _ = world.save(*day, clients));

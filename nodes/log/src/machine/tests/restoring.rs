@@ -6,7 +6,7 @@ use alibi_records::witness::{EntryId, Epoch, Held, Register};
 use super::world::{World, operator};
 use super::*;
 use crate::Restoring;
-use crate::released::Orders;
+use crate::released::{Branch, Orders, Pruning};
 
 /// The term of a survivor's commands, and the index before the first.
 const START: u64 = 1 << 30;
@@ -92,6 +92,18 @@ async fn a_prune_that_the_folder_lacks_is_carried_out_only_if_it_was_witnessed()
     for (witnessed, is_committed) in endings(logged.len()) {
         let log = restored(&logged, witnessed, &held()).await;
         assert_eq!(days_left(&log), [1, 2][usize::from(is_committed)..], "{witnessed:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_later_hold_brings_back_nothing_that_was_deleted_from_the_copys_own_history_on_a_day_with_a_loss() {
+    let (logged, mut log) = two_days().await;
+    log.apply(order_to_prune(prunable(&log, Day(2)).remove(0))).unwrap();
+    let (deleted, (witnessed, _)) = (log.legacy(0).orders.pruned.remove(0), endings(logged.len())[0]);
+    for (name, left) in [(0, &[2][..]), (7, &[1, 2])] {
+        let pruning = Pruning { forked: true, branches: [Branch { name, leaves: 64 }].into(), ..deleted.clone() };
+        let log = restored(&logged, witnessed, &Orders { pruned: vec![pruning], ..held() }).await;
+        assert_eq!(days_left(&log), left, "pruned in history {name}");
     }
 }
 

@@ -7,7 +7,7 @@ use alibi_replica::Unavailable;
 
 use super::archiving::Stores;
 use super::*;
-use crate::keeping::holding::{misdated, sessions};
+use crate::keeping::holding::{followed, held, misdated};
 use crate::keeping::sweeping::{read_tombstones, sweep};
 use crate::keeping::{Deleting, Lead, Strays, resume};
 use crate::salvaging::{Compare, give};
@@ -143,10 +143,16 @@ impl World {
         let (before, date, now) = (Day(before), Day(self.today), self.now());
         let Ok(Outcome::Cut(time)) = self.order(Command::Cut(now), true) else { unreachable!() };
         let (files, segments) = (self.files().unwrap(), self.log.get_mut().segments().to_vec());
-        let mut keeps = Vec::from_iter(self.ledger.holds().map(|(.., hold)| with_eve(hold)));
-        for hold in keeps.clone().iter().filter(|hold| hold.from.or(hold.to).is_some()) {
-            let followed = sessions(&files, &segments, hold, |day| hold.takes_day(day)).unwrap();
-            keeps.push(Filter { sessions: Some(followed), ..Filter::default() });
+        let (losses, mut keeps) = (Vec::from_iter(self.log.get_mut().losses()), Vec::new());
+        for hold in self.ledger.holds().map(|(.., hold)| with_eve(hold)) {
+            match hold.from.or(hold.to).and_then(|_| held(&files, &segments, &losses, &hold)) {
+                Some(held) => {
+                    let named = Filter { sessions: Some(held), ..hold.clone() };
+                    let sessions = Some(followed(&files, &segments, &losses, &named, before));
+                    keeps.extend([hold, Filter { sessions, ..Filter::default() }]);
+                }
+                None => keeps.push(Filter { from: None, to: None, ..hold }),
+            }
         }
         let cuts = [(0, retention::Cut { time, spared: misdated(&segments, before, date) })].into();
         let prune = Prune { by: operator().public(), date, reach: Reach::Before { day: before, cuts }, keeps };
