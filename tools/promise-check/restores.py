@@ -97,9 +97,11 @@ class Restores(Faults):
         require(audit.returncode == 1 and "restored" in audit.stdout, "so does one with no memory", audit.stdout)
         verify = network.run("verify", "--network", "alibi-network/network.toml", "restored.jsonl")
         require(verify.returncode == 0, "what a restored log holds still verifies", verify.stderr)
-        network.run("audit", "--home", "editor", *HELD, "--export", "held.jsonl")
         pruned = network.run("retention", "prune", "--keep-days", "0", check=True).stdout
-        network.run("audit", "--home", "editor", *HELD, "--export", "kept.jsonl")
-        held, kept = ({it["id"] for it in read_lines(network.folder / name)} for name in ("held.jsonl", "kept.jsonl"))
-        require(held and held == kept, "a restored log prunes nothing that is held", pruned)
+        audit = network.run("audit", "--home", "editor", "--export", "kept.jsonl")
+        require(audit.returncode == 1 and "restored" in audit.stdout, "a salvage hides no loss", audit.stdout)
+        had, kept = (list(read_lines(network.folder / name)) for name in ("receipts.jsonl", "kept.jsonl"))
+        held = {it["id"] for it in had if it["story"] in HELD}
+        still_held = {it["id"] for it in kept if it["story"] in HELD}
+        require(held and held == still_held, "a prune keeps all that is held, on the replaced disks too", pruned)
         self.findings.counts["restores of the log"] += 1

@@ -12,6 +12,7 @@ import sys
 import threading
 import time
 import tomllib
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -221,8 +222,9 @@ def drive(network: Network, options: argparse.Namespace) -> Findings:
     return findings
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
+def run_with_inbox(check: Callable[[Network, argparse.Namespace], Findings], description: str | None) -> int:
+    """Runs the check on a new network, whose inbox has three stores."""
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("out", type=Path, help="a new folder, for the homes, the logs and the record")
     parser.add_argument("--alibi", type=Path, default=Path("target/release/alibi"))
     parser.add_argument("--seconds", type=float, default=120)
@@ -236,10 +238,10 @@ def main() -> int:
     network.commands["inbox"] = ["inbox", "--folder", STORES[0], "--stores", "stores.toml", "--listen", address]
     try:
         network.found_with(f'services.inbox.address = "{address}"')
-        return drive(network, options).conclude()
+        return check(network, options).conclude()
     finally:
         network.kill(*network.running)
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(run_with_inbox(drive, __doc__))

@@ -1,0 +1,19 @@
+// Preloaded into a process, puts its date ahead by the number of days in the file that DAYS_FILE names, which may change.
+#include <fcntl.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+static volatile unsigned char *days;
+
+__attribute__((constructor)) static void map_days(void) {
+    days = mmap(NULL, 1, PROT_READ, MAP_SHARED, open(getenv("DAYS_FILE"), O_RDONLY | O_CLOEXEC), 0);
+}
+
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME && days) time->tv_sec += *days * 86400L;
+    return result;
+}
