@@ -230,6 +230,28 @@ fn store(network: &Network, runtime: &Runtime, name: &str, policy: Option<Policy
 }
 
 #[test]
+fn an_upload_that_is_cut_short_before_its_first_answer_keeps_its_tag() {
+    let (bureau, runtime) = (Bureau::start(), Runtime::new().unwrap());
+    let network = &bureau.network;
+    fs::write(network.path("note"), "a note").unwrap();
+    let reporter = Reporter::open(Home::new(network.path(REPORTER))).unwrap();
+    let tags = [(); 2].map(|()| {
+        let mut profile = reporter.profile(Settings::default(), Some("leak".into())).unwrap();
+        let upload = Upload::prepare(&[network.path("note")], &reporter, &mut profile, "inbox".into()).unwrap();
+        let line = Line::new(alibi_client::Client::start(&reporter, profile).unwrap());
+        runtime.block_on(async {
+            tokio::select! {
+                biased;
+                stored = upload.send(&line, |_| {}) => panic!("{stored:?}"),
+                () = async {} => {}
+            }
+        });
+        line.client().item().unwrap()
+    });
+    assert_eq!(tags[0], tags[1]);
+}
+
+#[test]
 fn an_upload_is_the_same_however_its_policy_is_typed_and_another_under_another_name_or_story() {
     let (bureau, runtime) = (Bureau::start(), Runtime::new().unwrap());
     let network = &bureau.network;

@@ -289,6 +289,8 @@ impl Upload {
         told: &watch::Sender<Progress>,
     ) -> Result<String, Setback> {
         let (news, nudge, (ours, theirs)) = (News::of(line), Notify::new(), tokio::io::duplex(PIECE_BYTES));
+        // Opening the stream is a round trip of this upload, so her home must have the tag first.
+        self.note(|_, _| {}).map_err(Setback::Final)?;
         let opened = Stream::open(line.clone(), &self.service, UPLOAD_PORT).await;
         if let Some(bureau) = line.client().last_bureau() {
             let bureau = opened.is_ok().then_some(bureau).inspect(|bureau| line.client().keep_to(bureau.clone()));
