@@ -219,7 +219,8 @@ fn a_directory_on_old_disks_takes_no_order_until_it_is_restored() {
     network.restore(&[network.home_of(&replicas[0]).to_str().unwrap()]);
     network.survey(&ANCHORS);
     network.await_status("6 volunteer relays");
-    assert!(!network.run(&["admin", "members"]).ok().contains("sacked"));
+    // Her spare stays, to hand over what she could open.
+    assert!(!network.run(&["admin", "members"]).ok().replace("sacked's spare", "").contains("sacked"));
 }
 
 #[test]
