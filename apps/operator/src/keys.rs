@@ -160,6 +160,14 @@ impl Folder {
         Ok(fs::remove_file(mark)?)
     }
 
+    /// Whether the folder lists more than so many keys of the operator's, once any change that is under way has ended.
+    pub fn has_changed_keys(path: &std::path::Path, listed: usize) -> bool {
+        if path.join(CHANGING).exists() {
+            drop(Self::open(path).map(|folder| folder.lock()));
+        }
+        Self::open(path).is_ok_and(|folder| folder.network.operator_keys.len() > listed)
+    }
+
     /// What to do about a directory that obeys another key.
     pub(crate) fn why_denied(&self) -> BadInput {
         match self.home().path().join(CHANGING).exists() {

@@ -10,7 +10,7 @@ use alibi_places::{Location, locate};
 use alibi_planner::Gains;
 use serde_json::json;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Advise {
     /// A text file of the sites where you could rent a host, one a line: a city such as "Accra, GH", or LAT,LON
     sites: PathBuf,

@@ -6,7 +6,7 @@ use alibi_operator::{Layout, Session, Surveyed};
 use alibi_proof::Point;
 use alibi_records::receipts::Day;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Resurvey {
     /// Its name or key. An instance of a bureau that has several goes by its key
     #[arg(required_unless_present = "all", conflicts_with = "all")]
@@ -68,7 +68,7 @@ impl Resurvey {
     }
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Disown {
     /// Its name or key. One that was revoked needs its whole key
     who: String,

@@ -45,7 +45,7 @@ pub struct FolderArg {
     home: PathBuf,
 }
 
-#[derive(clap::Subcommand)]
+#[derive(Clone, clap::Subcommand)]
 pub enum Action {
     /// Print a one-time invitation for a reporter, or for each of many
     Invite {
@@ -210,7 +210,7 @@ pub enum Action {
     },
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[group(id = "readable", required = true, multiple = false)]
 pub struct Stories {
     /// A story that she may read; repeat it for more
@@ -221,7 +221,7 @@ pub struct Stories {
     all_stories: bool,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct OldReplica {
     /// The address of the replica to take out
     #[arg(value_name = "HOST:PORT", value_parser = alibi_operator::resolve)]
@@ -231,7 +231,7 @@ pub struct OldReplica {
     force: bool,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct NewReplica {
     /// The new replica's address
     #[arg(long, value_name = "HOST:PORT", value_parser = alibi_operator::resolve)]
@@ -241,7 +241,7 @@ pub struct NewReplica {
     wait_s: u32,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct WitnessWait {
     /// How long to wait for new witnesses to be started
     #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
@@ -270,7 +270,15 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             }
             return Ok(if status.healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE });
         }
-        Command::Admin { folder, action } => administer(Folder::open(&folder.home)?, action).await?,
+        Command::Admin { folder: FolderArg { home }, action } => loop {
+            let folder = Folder::open(&home)?;
+            let (keys, may_repeat) = (folder.network.operator_keys.len(), !matches!(action, Action::ChangeKeys { .. }));
+            match administer(folder, action.clone()).await {
+                // Its key was retired under it. Every command can be cut short, and given again.
+                Err(_) if may_repeat && Folder::has_changed_keys(&home, keys) => {}
+                outcome => break outcome?,
+            }
+        },
     }
     Ok(ExitCode::SUCCESS)
 }
