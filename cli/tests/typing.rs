@@ -119,7 +119,8 @@ fn names_that_read_the_same_are_one_persons() {
     }
     network.run(&["admin", "revoke", "Zo\u{eb}"]).ok();
     let members = network.run(&["admin", "members"]).ok();
-    assert!(!members.contains("Zo"), "{members}");
+    // Her spare stays, to hand over what she could open.
+    assert!(members.lines().filter(|line| line.contains("Zo")).all(|line| line.contains("'s spare: ")), "{members}");
 }
 
 #[test]

@@ -15,7 +15,7 @@ impl Network {
         self.restore(&[self.home_of(replica).to_str().unwrap()]);
         self.survey(&ANCHORS);
         self.await_send();
-        assert!(!self.run(&["admin", "members"]).ok().contains("sacked"));
+        assert!(!self.run(&["admin", "members"]).ok().replace("sacked's spare", "").contains("sacked"));
     }
 }
 
