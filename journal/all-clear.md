@@ -56,3 +56,16 @@ The cost is more alerts than a watching desk would have raised, if a reporter lo
 - **TCP.** A circuit that stops is reset at once, so that no kernel resends its payload. Nothing can then clear its last round trips. Keeping it open once both kernels have acknowledged all its payload might mend that. It was not built.
 - On seeds 1000 to 1299, one of 1,800 mobile diversions raised no alert. A stall had stopped her circuit 2 s before, and no new one passed its probes. She was refused throughout, and none of her payload was diverted.
 - The simulator sends only messages. False alerts during an upload were not measured.
+
+## Probes that took an upload's room
+
+On a lossy link some piece is always in doubt, so the probes for pieces never paused, although the next Proved pieces cleared those doubts anyway. The test of random loss failed for it.
+A Proved round trip of several cells now puts the next probe off by 300 ms. These are an upload's shares of a 30 Mbit/s link with 2% loss, on seeds 1 to 8:
+
+| Version | Least | Mean |
+|---|---|---|
+| Before the all-clear | 0.52 | 0.62 |
+| With it | 0.52 | 0.59 |
+| With probes put off | 0.59 | 0.64 |
+
+The seeds differ by more than the means do, so the size of the gain is not well known.

@@ -140,6 +140,10 @@ impl Lookout {
     /// Takes a probe or a round trip, of so many cells, whose times were within all the limits.
     pub fn in_time(&mut self, trip: Trip, cells: u32, now: Stamp) {
         self.outage = Outage::None;
+        // While pieces are Proved they clear the others, and probes would only take their room.
+        if cells > 1 {
+            self.probe_at = self.probe_at.max(now + FIRST_GAP);
+        }
         let cleared = self.doubts.extract_if(.., |doubt| {
             doubt.shown += if trip >= doubt.from_trip && now <= doubt.until { cells } else { 0 };
             doubt.shown >= doubt.cells
