@@ -25,6 +25,7 @@ pub type Standings = BTreeMap<PublicKey, Standing>;
 
 /// A millisecond's worth. A timer in the same building adds less, so a site with two anchors reboots with no operator.
 const MOST_WIDENED_M: u32 = 150_000;
+const STOPPED: &str = "stopped, by timings that contradict its place: check its place, and `resurvey` it";
 
 #[derive(Serialize)]
 pub struct Listing {
@@ -168,10 +169,7 @@ pub fn why_unlisted(anchor: &PublicKey, view: &View, standings: &Standings) -> O
     view.anchors.get(anchor).is_none().then(|| match standings.get(anchor) {
         None => (Cause::AnchorUnlisted, "it has not registered; if it is running, its log says why".to_owned()),
         Some(standing) if standing.is_listed() => (Cause::AnchorUnlisted, "it waits for the next snapshot".to_owned()),
-        Some(Standing::Contradicted) => (
-            Cause::PlaceUnconfirmed,
-            "stopped, by timings that contradict its place: check its place, and `resurvey` it".to_owned(),
-        ),
+        Some(Standing::Contradicted) => (Cause::PlaceUnconfirmed, STOPPED.to_owned()),
         Some(standing @ (Standing::NeedsSurvey | Standing::Unconfirmed)) => {
             (Cause::PlaceUnconfirmed, standing.to_string())
         }
@@ -242,7 +240,19 @@ impl Listing {
             );
             Cause::PlaceUnconfirmed.of(format!("anchor {name} ({key:?})"), why)
         });
-        self.landmark_problems.iter().cloned().chain(wide).chain(unheard).chain(down).chain(cut_off).chain(full)
+        // The next snapshot drops it, and it is a problem from then on as any that is not listed.
+        let stopped = self.anchors.iter().filter(|it| it.stopped_by.is_some() && it.radius_m.is_some());
+        let stopped = stopped
+            .map(|Anchor { name, key, .. }| Cause::PlaceUnconfirmed.of(format!("anchor {name} ({key:?})"), STOPPED));
+        self.landmark_problems
+            .iter()
+            .cloned()
+            .chain(stopped)
+            .chain(wide)
+            .chain(unheard)
+            .chain(down)
+            .chain(cut_off)
+            .chain(full)
     }
 }
 
