@@ -666,3 +666,62 @@ Steps that a fix rightly refuses, or that were wrong, were replaced, and someone
 | `access/slow-buckets-unreadable-untold` | Has two S3 servers | As strict |
 | Those on payload past the count | A large write counts if its detour stopped the circuit before any reply | Looser in that no second write is then made |
 | `record/every-promise` | Resurveys by key, and leaves a proxy's session open at a reboot. It allows one more receipt if `send` tried another instance after a Proved round trip, and "may have arrived" of a file that has receipts. | As strict or stricter, by the manual |
+
+## The check of 0.9.0
+
+It ran twice, on development builds: on `45b7b535` with seed 901, and on the final code, `02927f5e`, with seed 902. The machine's load was 40 to 310 on 32 cores, so many offers were refused.
+**It found no false proof and no loss, and one wrong answer, which was mended between the rounds.** The scripts of the rows marked † are not in this repository.
+
+| Run | Seed 901 | Seed 902, the final code |
+|---|---|---|
+| † Every command, over five sites | 120 faults, 726 commands, 4,613 receipts. **1 of 105 rules broke.** The checker caught all 38 doctored copies. | 132 faults, 923 commands, 10,302 receipts. All 103 rules held. |
+| † The same, with only detours and the faults of relays and instances | Not run | 63 faults, 451 commands, 1,568 receipts, 76 rules |
+| `two_keys.py` | 28 faults; 112 items outlasted their editor's machine | 28 faults; 94 items |
+| `keeping.py` | 31 faults, 6 restores, 5 prunes; 1,584 saved, 1,198 pruned. After each salvage, nothing unpruned was lacking. | 31 faults, 4 restores, 5 prunes; 386 saved, all pruned. **Its load stopped early**, as told below. Corrected: 36 faults; 3,472 saved, 2,276 pruned, and none of the rest lacking. |
+| The black box | 90 faults, 1,722 sends | With three instances: 58 faults, 751 sends |
+| With restores | 4 restores, 18 faults, 1,141 sends | 3 restores, 12 faults, 1,070 sends |
+| With old disks and 4 witnesses | A group went back 3 times; 1,958 sends | Twice; 778 sends |
+| `stored.py` | 28 faults, 3 restores; called stored 86 times | 30 faults, 3 restores; 91 times |
+| `streams.py` | 62 faults; 3,760 connections whole, 13 reset | 46 faults; 2,479 whole, 28 reset |
+| `stand_ins.py` | 10 shards stopped | 11 |
+| `revoked.py` | All 199 tries refused | All 272 |
+| `cut_short.py`; `addresses.py` | 2 resets; 1,719 packets, all to volunteers | 2 resets; not run |
+| `power.py`, each host on an ext4 that is shut down unflushed † | 10 cuts; 1,037 messages saved, 1,314 stored, 242 items | 9 cuts, 2 of all twelve hosts; 1,903 saved, 2,470 stored, 465 items |
+| The lab at scale 0.02, with the judge, `lab_run.py` and `routes.py` | `hostile` and `replicas`: 51,927 sent, 49,260 Proved; 2 broke their policy, neither Proved | `hostile`, `stages` and `rewind`: 49,227 sent, 42,423 Proved; 341 broke their policy, none Proved |
+
+### What failed
+
+| Failure | Cause | Outcome |
+|---|---|---|
+| `send-file` called its count whole, and left out an attempt that had been killed | The upload's tag was written only once its stream had opened, which takes a round trip. A kill or Ctrl-C in that time made the next command a new upload, which could exit 0. No content leaves so early. | Mended in `0984d5be`. On real processes 2 attempts of 2 were left out before, and none after. |
+| The record of every command failed in its set-up on seed 902, before any fault: a reporter could not join | The directory had no majority in time. Ten checks had started at once on eight cores, at a load of 236. | It was started once more, with the same seed. |
+| `keeping.py` exited 0 on seed 902, but every send was refused in its later days | The test's own. An anchor that starts under the preloaded date can time nothing, probably since the kernel stamps packets with the true one. 0.8.0 does the same. The first guess, a fault of restores, was wrong. | The run was repeated with the anchors on the true date, and a rule that receipts are still saved on the last day. It held. Nobody else has checked that change, and the repository's copy at `02927f5e` lacks it. |
+
+In the last case the client says that a forbidden region is too near, and its circuit "0.0 ms too slow". That is not the cause: its probes gave no usable time.
+
+### Rules that were replaced or added
+
+| Was | Is |
+|---|---|
+| `send-file` exits 0 only if every attempt was closed, even with `--accept-proved-content` | The same without that option, and under never-twice. Otherwise the content must be Proved, with Proved receipts enough for the file's size. No kill may leave a never-once file or certificate less than Proved. |
+| A prune after a restore leaves the held receipts as they were | It leaves every held receipt that was ever saved, since it salvages the replaced disks. The audit must still fail for the loss. |
+| None | A diversion that outlasts its command raises an alert, and an alert of a round trip has an Unproved receipt. "At any speed" holds at the speed of light. `--tolerate cut=1` passes a cut session. An outbox empties with two keys, and not with one. A restore that loses nothing fails no audit. |
+
+The rules on a loss after a restore stand, since those restores do lose receipts. No rule of these checks rested on piped input or on the witnesses' lists of attempts.
+
+Other changed tests were read, and not run.
+
+| Change | Verdict |
+|---|---|
+| `stored.py` counts attempts by upload | As strict, for the new promise |
+| After a restore, `status` must exit 1 for a disc of 3,000 km, and for nothing else | As strict |
+| The search passes over a disk that has no save | Sound. It asks the product whether a disk is blank, so a wrong answer there would skip a restore unseen. |
+| The judge counts what was in time | It only adds a count. No verdict changes. |
+| Goals split evenly among planners, now without never-twice | Looser: nothing tests that split under never-twice. |
+
+### What was not checked
+
+- Full scale, herding, a release build, separate machines, and upgrades from 0.8.0. In the power cuts the S3 servers kept their power, and no boot id changed.
+- `suspended.py`, `hosts.py`, the `clients` world, one or six witnesses, and the long faults that commands must work through, which need quiet cores.
+- Holds with dates, prunes under a wrong date, `change-keys`, the pages, and NOT KNOWN after a loss. `two_keys.py` and `keeping.py` were not shown to fail on a broken product.
+- Few messages met a lasting diversion, so the rule that one raises an alert had only three cases.
