@@ -171,7 +171,7 @@ fn groups_are_restored_onto_new_addresses_and_a_shard_that_the_backup_lacks_says
     network.run(&["admin", "restore", "backup"]).fails(2, "log-1 is newer than the backup");
     network.restore(&["backup", "--group", "log-1"]);
     network.await_status("log-1");
-    network.audit("harbour").0.fails(1, "shard 1: restored");
+    network.audit("harbour").0.fails(1, "shard 1: it runs on disks that may lack receipts");
 }
 
 #[test]

@@ -95,7 +95,7 @@ fn a_shard_at_wrong_addresses_is_moved_after_a_restore_and_fails_no_audit_of_day
     network.add_editor("eve");
     let today = Day::of(SystemTime::now()).0;
     let audit_to = |day| network.run(&["audit", "--home", "eve", "--to", &Day(day).to_string()]);
-    audit_to(today).fails(1, "shard 1: restored");
+    audit_to(today).fails(1, "shard 1: it runs on disks that may lack receipts");
     // The backup may have been made yesterday, and a loss begins on the eve of that.
     audit_to(today - 3).fails(1, "no receipts at all");
     assert!(!audit_to(today - 3).out.contains("restored"));

@@ -311,7 +311,7 @@ fn a_reporter_whose_payload_was_diverted_is_not_taken_for_one_who_sent_nothing()
 #[test]
 #[should_panic(expected = "a known issue")]
 fn known_issue_so_does_one_that_begins_while_she_has_no_circuit() {
-    assert!(divert(1_131, mobile(), true).iter().all(|took_s| took_s.is_finite()), "a known issue");
+    assert!(divert(1_019, mobile(), true).iter().all(|took_s| took_s.is_finite()), "a known issue");
 }
 
 #[test]
