@@ -19,7 +19,7 @@ from faults import Faults
 from findings import Findings, Json, read_lines
 from network import DIRECTORY, SHARDS, Network, await_true
 from receipts import check_receipts
-from stored import run_with_inbox
+from stored import ENDPOINT, run_with_inbox
 
 STORIES = [f"story-{number}" for number in range(4)]
 # With these, only a fault of the log's can fail an audit.
@@ -194,6 +194,8 @@ class Keeping:
 def drive(network: Network, options: argparse.Namespace) -> Findings:
     findings, names = Findings(), [f"reporter-{number}" for number in range(options.reporters)]
     it, stop = Keeping(network, options.seed, findings), threading.Event()
+    # The kernel stamps packets with the true date, so an anchor that starts under another can time nothing.
+    network.variables = {name: {"LD_PRELOAD": ""} for name in ("relay-7300", ENDPOINT)}
     stores = [network.folder / f"archive-{number}" for number in range(3)]
     for store in stores:
         store.mkdir()
@@ -208,6 +210,8 @@ def drive(network: Network, options: argparse.Namespace) -> Findings:
         reporters = pool.map(lambda name: it.report(name, options.seed, stop), names)
         try:
             it.live(faults, options.seconds)
+            today = it.calendar.today()
+            await_true("receipts are still saved", lambda: any(saved.first == today for saved in it.saved))
             it.salvage()
             it.compare("the last salvage")
         except (TimeoutError, RuntimeError) as error:
