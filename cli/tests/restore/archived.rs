@@ -61,10 +61,19 @@ impl Network {
         });
     }
 
+    /// Returns the first leaf of each segment that it took. The stores lose their objects some time later.
     #[tokio::main]
-    pub(crate) async fn prune_everything(&self) {
+    pub(crate) async fn prune_everything(&self) -> Vec<u64> {
         let session = Session::open(Folder::open(&self.path("alibi-network")).unwrap()).unwrap();
-        session.retention().await.unwrap().prune(Day(Day::of(SystemTime::now()).0 + 1), None, |_| ()).await.unwrap();
+        let (tomorrow, mut taken) = (Day(Day::of(SystemTime::now()).0 + 1), Vec::new());
+        session.retention().await.unwrap().prune(tomorrow, None, |gone| taken.push(gone.leaves.start)).await.unwrap();
+        taken
+    }
+
+    /// The first leaf of each object in the stores `a` and `b`.
+    fn stored_segments(&self) -> Vec<u64> {
+        let first_leaf = |chunk: &PathBuf| chunk.parent()?.file_name()?.to_str()?.split('-').next()?.parse().ok();
+        ["a", "b"].map(|store| chunks_in(&self.path(store))).concat().iter().filter_map(first_leaf).collect()
     }
 
     fn restart_log(&mut self) {
@@ -184,8 +193,8 @@ fn one_backup_folder_follows_an_archive_and_restores_it_and_loses_what_is_pruned
     assert!(network.audit("sued").1 >= 1);
 }
 
-#[test]
-fn a_restore_takes_back_a_held_story_that_lies_between_pruned_segments() {
+/// The backup has none of the three stories.
+fn with_a_held_story_between_two_others() -> Network {
     let mut network = Network::start();
     network.join("ana");
     network.await_send();
@@ -193,8 +202,19 @@ fn a_restore_takes_back_a_held_story_that_lies_between_pruned_segments() {
     network.archive_in(["a", "b"]);
     ["before", "sued", "after"].iter().for_each(|story| network.send_to_archive(story));
     network.run(&["retention", "hold", "case", "--story", "sued"]).ok();
-    network.prune_everything();
+    network
+}
+
+#[test]
+fn a_restore_takes_back_a_held_story_that_lies_between_pruned_segments() {
+    let mut network = with_a_held_story_between_two_others();
+    let pruned = network.prune_everything();
     let held = network.audit("sued").1;
+    let kept = eventually("the stores are swept", || {
+        let stored = network.stored_segments();
+        if stored.iter().any(|leaf| pruned.contains(leaf)) { Err(stored) } else { Ok(stored) }
+    });
+    assert!(pruned.iter().min() < kept.iter().min() && kept.iter().max() < pruned.iter().max(), "{kept:?} {pruned:?}");
     network.stop("log");
     network.restore(&["backup", "--group", "log-0"]);
     network.await_status("archive: ");
@@ -202,6 +222,29 @@ fn a_restore_takes_back_a_held_story_that_lies_between_pruned_segments() {
     assert!(held > 0 && found == held, "{found} of {held}");
     audit.fails(1, crate::losing::LOST);
     network.run(&["admin", "backup", "backup"]).ok();
+}
+
+/// Their objects lead to the witnessed tree, which shows that nothing is lost.
+#[test]
+fn a_restore_before_the_stores_are_swept_loses_nothing_and_brings_back_nothing_pruned() {
+    let mut network = with_a_held_story_between_two_others();
+    ["a", "b"].iter().for_each(|store| network.copy(&network.path(store), &format!("unswept {store}")));
+    let pruned = network.prune_everything();
+    let held = network.audit("sued").1;
+    network.stop("log");
+    for store in ["a", "b"] {
+        fs::remove_dir_all(network.path(store)).unwrap();
+        fs::rename(network.path(&format!("unswept {store}")), network.path(store)).unwrap();
+    }
+    network.restore(&["backup", "--group", "log-0"]);
+    network.await_status("archive: ");
+    let (audit, found) = network.audit("sued");
+    assert!(held > 0 && found == held, "{found} of {held}");
+    audit.ok();
+    assert_eq!(["before", "after"].map(|story| network.audit(story).1), [0, 0]);
+    eventually("the stores are swept", || {
+        network.stored_segments().into_iter().find(|leaf| pruned.contains(leaf)).map_or(Ok(()), Err)
+    });
 }
 
 #[test]
