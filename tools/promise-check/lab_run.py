@@ -5,9 +5,10 @@ import argparse
 import bisect
 import csv
 import itertools
+import math
 import sys
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from fractions import Fraction
 from pathlib import Path
 from typing import NamedTuple
@@ -16,6 +17,13 @@ from findings import Findings, Json, read_lines
 from receipts import LEASE_MS, check_receipts, shard_of
 
 DEFAULT_MAX_UNPROVED, FADING_US, CREDIT = 3, 600_000_000, Fraction(1, 10)
+# A circuit rests once so many of so many pieces in a row are Unproved.
+REST_AFTER = [(4, 4), (21, 100)]
+# It may go on only if, since so many rests before, its Proved and Unproved pieces pass this.
+ENOUGH_PROVED: list[tuple[int, Callable[[int, int], bool]]] = [
+    (2, lambda proved, unproved: proved >= unproved + 16),
+    (10, lambda proved, unproved: proved >= 4 * unproved),
+]
 # Hosts' clocks may differ by this much.
 SKEW_US = 100_000
 SILENCE_US = 800_000
@@ -33,6 +41,13 @@ class Trip(NamedTuple):
     saved_us: int | None
     cells: int
     never_twice: bool
+    piece: bool
+    rests: Json
+
+    def is_spoiled_piece(self, limit: int | None) -> bool:
+        """Whether its key was destroyed on her own verdict, under a policy and a count that let it only rest its circuit."""
+        is_her_verdict = self.judged_us is not None and (self.saved_us is None or self.judged_us < self.saved_us)
+        return self.piece and is_her_verdict and limit is None and not self.never_twice
 
 
 class Logged(NamedTuple):
@@ -60,6 +75,8 @@ def read_history(runs: list[Path], verdicts: dict[str, str], findings: Findings)
         findings.require(outcome != "unproved" or line["judged_us"] is not None, "P6: Unproved is counted", key)
         findings.require(verdicts.get(key) != "proved" or line["replied_us"] is not None, "P1: it had a reply", key)
         line["circuit"] = (line["session"], *line["relays"])
+        line.setdefault("piece", False)
+        line.setdefault("rests", {"began_us": [], "probes": []})
         trips.append(Trip(*(line[field] for field in Trip._fields)))
     ids = {trip.id for trip in trips}
     findings.require(len(ids) == len(trips), "no two round trips share an id", len(trips) - len(ids))
@@ -89,6 +106,7 @@ def stops_of(session: list[Trip], limit: int | None) -> dict[tuple[str, ...], in
     """When each circuit passed its count. At one moment, a reply comes before an Unproved verdict."""
     may_fade = limit is None and not any(trip.never_twice for trip in session)
     ends = [(trip.judged_us, True, trip) for trip in session if trip.judged_us is not None]
+    ends = [end for end in ends if not end[2].is_spoiled_piece(limit)]
     ends += [(trip.replied_us, False, trip) for trip in session if trip.judged_us is None and trip.replied_us]
     counts, largest = defaultdict[tuple[str, ...], Fraction](Fraction), defaultdict[tuple[str, ...], int](int)
     stops: dict[tuple[str, ...], int] = {}
@@ -105,6 +123,42 @@ def stops_of(session: list[Trip], limit: int | None) -> dict[tuple[str, ...], in
     return stops
 
 
+def passed_us(probes: list[Json], from_us: int, count: int) -> float:
+    """When so many probes in a row were first in time, of those that left from then on."""
+    in_a_row = 0
+    for probe in probes:
+        if probe["left_us"] >= from_us:
+            in_a_row = in_a_row + 1 if probe["in_time"] else 0
+            if in_a_row == count:
+                return float(probe["came_us"])
+    return math.inf
+
+
+def check_rests(circuit: list[Trip], findings: Findings) -> None:
+    """Takes all that a session with the default count sent through one set of relays."""
+    pieces = sorted((trip for trip in circuit if trip.piece), key=lambda trip: (trip.sent_us, len(trip.id), trip.id))
+    spoiled = [(place, trip) for place, trip in enumerate(pieces) if trip.is_spoiled_piece(None)]
+    payload_us = sorted(at_us for trip in circuit for at_us in (trip.sent_us, trip.last_payload_us))
+    probes = sorted((probe for trip in circuit for probe in trip.rests["probes"]), key=lambda probe: probe["came_us"])
+    for count, among in REST_AFTER:
+        for group in (spoiled[first : first + count] for first in range(len(spoiled) - count + 1)):
+            if group[-1][0] - group[0][0] < among:
+                later = bisect.bisect_right(payload_us, max(trip.judged_us or 0 for _, trip in group))
+                wanted = min(math.ceil(trip.cells / 2) for _, trip in group)
+                has_rested = later == len(payload_us) or payload_us[later] >= passed_us(
+                    probes, group[0][1].sent_us, wanted
+                )
+                findings.require(has_rested, "P6: a circuit rests until fresh probes are in time", group[0][1].id)
+    rests_us = sorted(at_us for trip in circuit for at_us in trip.rests["began_us"])
+    findings.counts["rests"] += len(rests_us)
+    for back, is_enough in ENOUGH_PROVED:
+        for from_us, to_us in zip(rests_us, rests_us[back:], strict=False):
+            between = [trip for trip in pieces if from_us <= trip.sent_us < to_us]
+            unproved = sum(trip.is_spoiled_piece(None) and (trip.judged_us or 0) < to_us for trip in between)
+            may_go_on = is_enough(len(between) - unproved, unproved)
+            findings.require(may_go_on or payload_us[-1] <= to_us, "P6: a rest after little Proved is final", to_us)
+
+
 def check_stops(trips: list[Trip], limits: dict[str, int], findings: Findings) -> None:
     sessions: defaultdict[str, list[Trip]] = defaultdict(list)
     for trip in trips:
@@ -115,6 +169,9 @@ def check_stops(trips: list[Trip], limits: dict[str, int], findings: Findings) -
         for trip in session:
             stopped_in_time = trip.last_payload_us <= stops.get(trip.circuit, trip.last_payload_us)
             findings.require(stopped_in_time, "P6: payload stops once the count is passed", trip.id)
+        if session[0].client not in limits and not any(trip.never_twice for trip in session):
+            for relays in {frozenset(trip.circuit) for trip in session if trip.piece}:
+                check_rests([trip for trip in session if frozenset(trip.circuit) == relays], findings)
 
 
 def print_pauses(trips: list[Trip], proved: dict[str, Logged], events: list[dict[str, str]]) -> None:

@@ -18,7 +18,9 @@ mod app;
 mod driver;
 mod platform;
 
-pub use alibi_engine::{Bureaus, Event, Flow, Hiding, Offer, Outlook, Profile, Refusal, bureau_names, retrying};
+pub use alibi_engine::{
+    Bureaus, Event, Flow, Hiding, Offer, Outlook, Profile, Refusal, RestNews, bureau_names, retrying,
+};
 pub use alibi_prover::DEFAULT_MAX_UNPROVED;
 pub use app::forecast::forecast_problem;
 pub use app::handle::{Client, Found, NoReply, Status, Trip, Unfinished};

@@ -22,6 +22,9 @@ pub struct Offer {
     /// Names it in events. In the lab it also marks the payload cells. It is below [`Self::TAGS`].
     pub tag: u64,
     pub request: Request,
+    /// Whether all of its content is under a key that is destroyed unless it is Proved. If it is Unproved, it then may only
+    /// rest its circuit, where any other counts toward stopping that.
+    pub is_piece: bool,
 }
 
 impl Offer {
@@ -29,7 +32,7 @@ impl Offer {
     pub const TAGS: u64 = 1 << 44;
 
     pub fn message(tag: u64, service: &str, body: Vec<u8>) -> Self {
-        Self { tag, request: Request::Message { service: service.to_owned(), body } }
+        Self { tag, request: Request::Message { service: service.to_owned(), body }, is_piece: false }
     }
 }
 
@@ -59,6 +62,8 @@ pub enum Event {
     /// The log has the receipt on a majority's disks. `tag` is `None` for a claim from before a restart.
     /// A Proved one has a `speed`.
     Saved { tag: Option<u64>, id: ClaimId, verdict: Verdict, speed: Option<Speed> },
+    /// Unproved pieces hold back the payload of the circuit through these relays.
+    Rest { relays: Vec<PublicKey>, news: RestNews },
     /// An idle stream has something to fetch.
     Bell { stream: u64 },
     /// The answer to an inquiry, and the anchors that have timed this session's item in its Proved round trips.
@@ -73,6 +78,13 @@ pub enum Event {
     Blocked(Refusal),
     /// The session's claims and its closing count are saved, and its circuits are gone.
     Closed,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestNews {
+    Began,
+    ProbeLeft(u32),
+    ProbeCame { probe: u32, in_time: bool },
 }
 
 /// What the probes showed of the circuit that carries payload.

@@ -21,7 +21,7 @@ mod slot;
 mod turn;
 
 pub use engine::Core;
-pub use event::{Event, Flow, Offer, Outlook};
+pub use event::{Event, Flow, Offer, Outlook, RestNews};
 pub use profile::{Bureaus, Hiding, Profile, bureau_names};
 pub use refusal::Refusal;
 pub use routing::chooser;

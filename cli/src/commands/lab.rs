@@ -58,6 +58,9 @@ pub enum Lab {
         /// Every client runs on a virtual machine, and so is timed by `echo`
         #[arg(long = "virtual")]
         all_virtual: bool,
+        /// Every client's requests are pieces of an upload, under the default count
+        #[arg(long)]
+        uploads: bool,
         /// No landmark or endpoint is stated steady, so none may carry payload
         #[arg(long)]
         not_steady: bool,
@@ -165,6 +168,7 @@ fn lab(command: Lab) -> anyhow::Result<ExitCode> {
             relays,
             any_bureau,
             all_virtual,
+            uploads,
             not_steady,
         } => {
             let pings = pings.map(std::path::absolute).transpose()?;
@@ -180,6 +184,7 @@ fn lab(command: Lab) -> anyhow::Result<ExitCode> {
                     relays,
                     any_bureau,
                     all_virtual,
+                    uploads,
                     not_steady,
                 },
             );

@@ -4,6 +4,7 @@ mod anchors;
 mod clients;
 mod echo;
 mod madrid;
+mod rests;
 mod stages;
 mod tcp;
 

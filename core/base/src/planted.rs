@@ -44,6 +44,21 @@ pub enum Fault {
     KeyOfUnproved,
     /// An Unproved piece's bytes go again under the same key.
     KeyReused,
+    /// Unproved pieces rest no circuit when four are in a row, or when they are over a fifth.
+    NoRestAfterRow,
+    NoRestAfterFifth,
+    /// A rest ends at once, after one probe, or after late ones.
+    RestWithoutProbes,
+    ShortProbes,
+    LateProbesPass,
+    /// No third rest is final, or none after a long detour of over a fifth.
+    EndlessRests,
+    LastingDetour,
+    /// Pieces only rest a circuit although she gave a count, or asked for never-twice.
+    RestUnderHerCount,
+    RestUnderNeverTwice,
+    /// Any round trip passes for a piece.
+    AllArePieces,
     // No world shows the rest to the judge, so `tools/planted-bugs` names a test that catches each.
     /// The first stage allows nothing for her travel.
     NoTravel,
@@ -57,6 +72,13 @@ pub enum Fault {
     UnsteadyTimer,
     /// An open survey names whichever boot comes.
     AnyBootIsFirst,
+    /// Pieces only rest a circuit although she gave `--stop-after`.
+    RestUnderStopAfter,
+    /// Pieces that look late, or whose times are overdue, hold no payload back.
+    PiecesInDoubtIgnored,
+    /// A rest sends the endpoint no stop, or leaves a TCP connection open.
+    RestUntold,
+    RestKeepsTcp,
     /// No bug: it speaks as a later release may, with an extra in every message.
     LaterRelease,
 }

@@ -67,6 +67,8 @@ pub enum Frame<'a> {
     Answer(Answer),
     /// The circuit has passed its count, so no more of any reply may leave.
     Stop,
+    /// The same for the round trips below this number alone, since the circuit only rests.
+    StopBelow(Trip),
 }
 
 /// The endpoint's raw clock in microseconds, before a cell left.

@@ -6,7 +6,7 @@ use alibi_base::Stamp;
 use alibi_onion::client::Trip;
 use alibi_onion::{ClientCircuit, SendError};
 
-use crate::counts::Carrying;
+use crate::counts::{Carrying, Counts};
 use crate::course::Course;
 use crate::flight::InFlight;
 use crate::lease::FreshLease;
@@ -51,8 +51,10 @@ impl Gate {
     }
 
     /// Takes word that a round trip's first cell has left, which gives it its number and its snapshot.
-    pub fn passed(&self, course: &Course, session: &mut Session) -> InFlight {
+    ///
+    /// It `is_piece` only if all of its content is under a key that is destroyed unless it is Proved.
+    pub fn passed(&self, course: &Course, session: &mut Session, is_piece: bool, counts: &mut Counts) -> InFlight {
         let lease = self.0.filter(|lease| lease.link == course.link).expect("payload leaves only under a clearance");
-        InFlight::new(session.number(course), lease, course)
+        InFlight::new(session.number(course), lease, course, counts.sent(course.context().relays(), is_piece))
     }
 }

@@ -1,16 +1,18 @@
-//! A session's counts of Unproved round trips, which stop circuits (P6) or end the session.
+//! A session's counts of Unproved round trips, which stop circuits (P6) or end the session. An upload's pieces
+//! [rest](crate::rests) them instead.
 
 use std::time::Duration;
 
 use alibi_base::planted::{Fault, planted};
 use alibi_base::{Hash, PublicKey, Stamp};
 use alibi_onion::{ClientCircuit, LinkId};
-use alibi_proof::Reason;
+use alibi_proof::{Reason, Timings};
 use alibi_protocol::advice::{Hops, RelayId};
 use foldhash::{HashMap, HashSet};
 
 use crate::course::Course;
 use crate::flight::InFlight;
+use crate::rests::{Place, Rest, Rests};
 
 /// The Unproved round trips that one circuit is allowed, unless the reporter says otherwise.
 pub const DEFAULT_MAX_UNPROVED: u32 = 3;
@@ -36,6 +38,8 @@ pub struct Counts {
     packed_rose: Stamp,
     /// Of a stopped circuit, only this is kept once its round trips have ended.
     stopped: HashSet<RelayId>,
+    /// Of the circuits that have carried a piece, and are not stopped.
+    rests: HashMap<RelayId, Rests>,
     any_faded: bool,
     /// The last two stops, the latest first.
     stops: [Option<Stamp>; 2],
@@ -91,7 +95,8 @@ struct Packed {
 /// An Unproved round trip that was counted before it ended.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Counted {
-    faded: u64,
+    /// `None` for a piece that is no part of the count.
+    faded: Option<u64>,
 }
 
 /// Neither a rebuild nor another order of the relays starts a new count. A session keeps every count, so names are
@@ -136,6 +141,7 @@ impl Counts {
             packed: Vec::new(),
             packed_rose: Stamp::default(),
             stopped: HashSet::default(),
+            rests: HashMap::default(),
             any_faded: false,
             stops: [None; 2],
             unproved: 0,
@@ -165,6 +171,7 @@ impl Counts {
             self.packed.shrink_to_fit();
         }
         self.circuits.shrink_to_fit();
+        self.rests.retain(|name, _| !self.stopped.contains(name));
     }
 
     fn unpack(&mut self, name: RelayId) {
@@ -215,10 +222,106 @@ impl Counts {
         flights: impl Iterator<Item = &'a InFlight>,
         now: Stamp,
     ) -> Option<Carrying> {
-        let in_doubt = flights.filter(|flight| flight.is_in_doubt(self.is_strict(), wire, now)).count();
-        let relays = course.context().relays();
-        let is_allowed = !self.has_stopped(relays) && self.spent().is_none() && self.has_room_for(relays, in_doubt);
+        let in_doubt = flights.filter(|flight| flight.is_in_doubt(self.is_strict(), wire, now));
+        let (in_doubt, relays) = (Vec::from_iter(in_doubt.map(InFlight::place)), course.context().relays());
+        let counted = in_doubt.iter().filter(|place| !self.only_rests(**place)).count();
+        let is_allowed = !self.has_stopped(relays)
+            && self.spent().is_none()
+            && self.has_room_for(relays, counted)
+            && self.rests(relays).is_none_or(|rests| rests.carries(in_doubt.into_iter().flatten()));
         is_allowed.then_some(Carrying(course.link))
+    }
+
+    /// Whether an Unproved piece is left out of its circuit's count.
+    fn pieces_rest(&self) -> bool {
+        (self.max_unproved.is_none() || planted(Fault::RestUnderHerCount))
+            && (self.stop_after.is_none() || planted(Fault::RestUnderStopAfter))
+            && (!self.never_twice || planted(Fault::RestUnderNeverTwice))
+    }
+
+    fn only_rests(&self, place: Option<Place>) -> bool {
+        place.is_some_and(Place::is_piece) && self.pieces_rest()
+    }
+
+    fn rests(&self, relays: &[PublicKey]) -> Option<&Rests> {
+        (!self.rests.is_empty()).then(|| self.rests.get(&name(relays)))?
+    }
+
+    fn rests_mut(&mut self, relays: &[PublicKey]) -> Option<&mut Rests> {
+        (!self.rests.is_empty()).then(|| self.rests.get_mut(&name(relays)))?
+    }
+
+    /// Takes a round trip as it leaves. It has a place once its circuit has carried a piece that may rest it.
+    pub(crate) fn sent(&mut self, relays: &[PublicKey], is_piece: bool) -> Option<Place> {
+        if (is_piece || planted(Fault::AllArePieces)) && self.pieces_rest() {
+            return Some(self.rests.entry(name(relays)).or_default().sent(true));
+        }
+        self.rests_mut(relays).map(|rests| rests.sent(false))
+    }
+
+    /// Whether any circuit may have to rest.
+    pub fn has_sent_pieces(&self) -> bool {
+        !self.rests.is_empty()
+    }
+
+    /// Whether the caller must tell the endpoint to stop, reset any TCP connection, and then [begin](Self::begin_rest) a rest.
+    pub fn is_rest_due(&self, relays: &[PublicKey]) -> bool {
+        self.rests(relays).is_some_and(Rests::is_due)
+    }
+
+    pub fn begin_rest(&mut self, relays: &[PublicKey]) -> Option<Rest> {
+        let rest = self.rests_mut(relays).filter(|rests| rests.is_due())?.begin();
+        if rest == Rest::Final {
+            self.stopped.insert(name(relays));
+            self.circuits.entry(name(relays)).and_modify(|count| count.is_undecided = false);
+        }
+        Some(rest)
+    }
+
+    /// How many more probes in a row must be in time, if the circuit rests.
+    pub fn probes_wanted(&self, relays: &[PublicKey]) -> Option<u32> {
+        self.rests(relays)?.probes_wanted()
+    }
+
+    /// Takes a probe that left after the circuit's rest began, and returns whether it was in time.
+    pub fn probed(&mut self, course: &Course, timings: &Timings) -> bool {
+        let is_in_time = course.terms().judge(timings, 0).is_proved();
+        self.rests_mut(course.context().relays()).into_iter().for_each(|rests| rests.probed(is_in_time));
+        is_in_time
+    }
+
+    /// Counts a round trip that has left, and is likely to have so many cells. Call [`Self::trip_ended`] once that is known.
+    pub(crate) fn trip_unproved(
+        &mut self,
+        relays: &[PublicKey],
+        place: Option<Place>,
+        reason: Reason,
+        cells: u32,
+        now: Stamp,
+    ) -> Counted {
+        self.rests_mut(relays).zip(place).into_iter().for_each(|(rests, place)| rests.unproved(place, cells));
+        if !self.only_rests(place) {
+            return self.unproved(relays, reason, cells, now);
+        }
+        (self.unproved, self.last_reason) = (self.unproved.saturating_add(1), reason);
+        Counted { faded: None }
+    }
+
+    pub(crate) fn trip_ended(
+        &mut self,
+        relays: &[PublicKey],
+        place: Option<Place>,
+        counted: Counted,
+        cells: u32,
+        now: Stamp,
+    ) {
+        self.rests_mut(relays).zip(place).into_iter().for_each(|(rests, place)| rests.measured(place, cells));
+        self.ended(relays, counted, cells, now);
+    }
+
+    pub(crate) fn trip_proved(&mut self, relays: &[PublicKey], place: Option<Place>, cells: u32, replied: Stamp) {
+        self.rests_mut(relays).zip(place).into_iter().for_each(|(rests, place)| rests.proved(place));
+        self.proved(relays, cells, replied);
     }
 
     /// Whether payload could still leave on a circuit after so many more Unproved round trips.
@@ -237,8 +340,7 @@ impl Counts {
         u64::from(self.max_unproved.unwrap_or(DEFAULT_MAX_UNPROVED)) * WHOLE
     }
 
-    /// Counts a round trip that is likely to have so many cells. Call [`Self::ended`] once that is known.
-    pub(crate) fn unproved(&mut self, relays: &[PublicKey], reason: Reason, cells: u32, now: Stamp) -> Counted {
+    fn unproved(&mut self, relays: &[PublicKey], reason: Reason, cells: u32, now: Stamp) -> Counted {
         (self.unproved, self.last_reason) = (self.unproved.saturating_add(1), reason);
         let (most, count) = (self.most_parts(), self.count(relays));
         count.rose.rotate_right(1);
@@ -249,15 +351,16 @@ impl Counts {
         count.mixed |= count.order.replace(order(relays)).is_some_and(|last| Some(last) != count.order);
         count.rounded_up |= count.mixed;
         (count.unfinished, count.guessed) = (count.unfinished + 1, count.guessed.max(cells));
-        let counted = Counted { faded: count.faded };
+        let counted = Counted { faded: Some(count.faded) };
         self.check(relays, now);
         counted
     }
 
-    pub(crate) fn ended(&mut self, relays: &[PublicKey], counted: Counted, cells: u32, now: Stamp) {
+    fn ended(&mut self, relays: &[PublicKey], counted: Counted, cells: u32, now: Stamp) {
+        let Some(faded) = counted.faded else { return };
         let count = self.count(relays);
         if cells > count.largest.max(count.guessed) {
-            count.give_back(count.faded - counted.faded);
+            count.give_back(count.faded - faded);
         }
         (count.largest, count.unfinished) = (count.largest.max(cells), count.unfinished.saturating_sub(1));
         count.guessed = if count.unfinished > 0 { count.guessed } else { 0 };
@@ -317,7 +420,7 @@ impl Counts {
     /// Its credit belongs to that moment, although under `echo` its verdict comes later. Each round trip that was counted
     /// since stays whole, so the credit passes it only as far as the count was above zero before it. The count and its peaks
     /// are thus never below what they would be had every verdict come at once.
-    pub(crate) fn proved(&mut self, relays: &[PublicKey], cells: u32, replied: Stamp) {
+    fn proved(&mut self, relays: &[PublicKey], cells: u32, replied: Stamp) {
         if !self.fades(replied) {
             return;
         }

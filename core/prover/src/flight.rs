@@ -10,6 +10,7 @@ use crate::claim::Timed;
 use crate::counts::{Counted, Counts};
 use crate::course::Course;
 use crate::lease::{FreshLease, Leases};
+use crate::rests::Place;
 use crate::tcp::{ENTRY, Finding, OWN};
 
 /// A round trip's times, and the endpoint's clock as its reply left.
@@ -20,6 +21,7 @@ pub type Outcome = Result<(Timings, u64), Flaw>;
 pub struct InFlight {
     id: ClaimId,
     under: FreshLease,
+    place: Option<Place>,
     /// The flaw that it has been told of, and its count, if it was known to be Unproved before it ended.
     spoiled: Option<Reason>,
     counted: Option<Counted>,
@@ -61,7 +63,7 @@ fn is_long_miss(course: &Course, mut timings: Timings) -> bool {
 }
 
 impl InFlight {
-    pub(crate) fn new(id: ClaimId, under: FreshLease, course: &Course) -> Self {
+    pub(crate) fn new(id: ClaimId, under: FreshLease, course: &Course, place: Option<Place>) -> Self {
         let cells = course
             .connection
             .as_ref()
@@ -69,6 +71,7 @@ impl InFlight {
         Self {
             id,
             under,
+            place,
             spoiled: None,
             counted: None,
             looks_late: false,
@@ -79,6 +82,10 @@ impl InFlight {
 
     pub fn id(&self) -> ClaimId {
         self.id
+    }
+
+    pub(crate) fn place(&self) -> Option<Place> {
+        self.place
     }
 
     pub fn snapshot(&self) -> u64 {
@@ -158,7 +165,8 @@ impl InFlight {
     }
 
     fn count(&mut self, course: &Course, reason: Reason, cells: u32, counts: &mut Counts, now: Stamp) {
-        self.counted.get_or_insert_with(|| counts.unproved(course.context().relays(), reason, cells, now));
+        self.counted
+            .get_or_insert_with(|| counts.trip_unproved(course.context().relays(), self.place, reason, cells, now));
     }
 
     /// Judges and counts it.
@@ -182,10 +190,10 @@ impl InFlight {
 
         let relays = course.context().relays();
         if let Verdict::Unproved(reason) = verdict {
-            let counted = self.counted.unwrap_or_else(|| counts.unproved(relays, reason, cells, now));
-            counts.ended(relays, counted, cells, now);
+            let counted = self.counted.unwrap_or_else(|| counts.trip_unproved(relays, self.place, reason, cells, now));
+            counts.trip_ended(relays, self.place, counted, cells, now);
         } else {
-            counts.proved(relays, cells, self.replied.unwrap_or(now));
+            counts.trip_proved(relays, self.place, cells, self.replied.unwrap_or(now));
         }
         let measured = outcome.map(|(timings, _)| timings.into());
         let claim = Claim { seq: self.id.seq, snapshot: self.under.snapshot, lease_age_ms, measured };

@@ -17,6 +17,7 @@ mod course;
 mod flight;
 mod heads;
 mod lease;
+mod rests;
 mod session;
 mod tcp;
 
@@ -27,4 +28,5 @@ pub use course::{Course, Tuning};
 pub use flight::{InFlight, Outcome, Settled};
 pub use heads::Heads;
 pub use lease::{BadLease, FreshLease, Leases, Listing, Wish};
+pub use rests::Rest;
 pub use session::{Calendar, Moment, OpenSession, Session};

@@ -94,7 +94,7 @@ impl Judge {
     fn check(&mut self, trip: &Trip, sent: &Sent) -> bool {
         let unused = || SessionUse::new(trip.client, self.world.clients[trip.client].max_unproved);
         let is_virtual = self.world.clients[trip.client].is_virtual;
-        self.sessions.entry(sent.id.session).or_insert_with(unused).note(trip, sent, is_virtual);
+        self.sessions.entry(sent.id.session).or_insert_with(unused).note(trip, sent, &self.world);
 
         let legs = self.routes.legs(&sent.legs);
         let detoured = self.routes.breach(&legs, trip.policy, &[]).is_some();
@@ -192,6 +192,10 @@ impl Judge {
         for id in self.sessions.values().flat_map(SessionUse::overruns) {
             self.summary.faults.add(Fault::PayloadAfterCount, id);
         }
+        self.sessions
+            .values_mut()
+            .flat_map(SessionUse::unrested)
+            .for_each(|(fault, id)| self.summary.faults.add(fault, id));
         self.summary.count_circuits(&self.world, self.sessions.values());
         self.summary.blows = self.blows.into_iter().map(Blow::cost).collect();
         self.summary

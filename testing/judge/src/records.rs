@@ -7,7 +7,7 @@ use std::ops::Range;
 use alibi_world::{Countries, Node, Place, Policy, World};
 use serde::{Deserialize, Serialize};
 
-use crate::Cargo;
+use crate::{Cargo, Rests};
 
 /// What ties a round trip to its receipt.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -90,6 +90,7 @@ pub struct Sent {
     pub reply_wrong: bool,
     /// The reply was the bureau's word that the service gave none.
     pub service_failed: bool,
+    pub rests: Rests,
     /// For each leg, entry leg first, every distinct route that its payload cells took in either direction.
     /// All point away from the client.
     pub legs: Vec<Vec<Route>>,
@@ -126,6 +127,11 @@ impl Trip {
         }
     }
 
+    /// Whether the client was told that it is a piece of an upload, and all of its content is under a key.
+    pub(crate) fn is_piece(&self, world: &World) -> bool {
+        world.clients[self.client].uploads && self.cargo.as_ref().is_some_and(|cargo| cargo.piece.is_some())
+    }
+
     /// Writes this round trip's line of `history.jsonl`. `spell` gives an id and its session as in exported receipts.
     pub fn write_history(
         &self,
@@ -144,6 +150,8 @@ impl Trip {
             session: sent.map(|sent| spell(sent.id).1),
             retry_of: sent.and_then(|sent| sent.retry_of).map(|first| spell(first).0),
             cells: sent.map(Sent::least_cells),
+            piece: self.is_piece(world),
+            rests: sent.map(|sent| &sent.rests).filter(|rests| **rests != Rests::default()),
             relays: sent.map(|sent| sent.relays.iter().map(|&relay| &*world.relays[relay].name).collect()),
             snapshot: sent.map(|sent| sent.snapshot),
             offered_us: self.offered_us,
@@ -170,6 +178,10 @@ struct Line<'a> {
     session: Option<String>,
     retry_of: Option<String>,
     cells: Option<u32>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    piece: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rests: Option<&'a Rests>,
     relays: Option<Vec<&'a str>>,
     snapshot: Option<u64>,
     offered_us: i64,

@@ -1,8 +1,10 @@
 //! P6: when each circuit of a session passed its count, from round trips that arrive in any order.
 
+use alibi_world::World;
 use foldhash::HashMap;
 
-use crate::{Sent, Trip, TripId};
+use crate::rests::PieceUse;
+use crate::{Fault, Sent, Trip, TripId};
 
 /// The count for a client who gave none.
 const DEFAULT_COUNT: u32 = 3;
@@ -20,6 +22,8 @@ pub(crate) struct SessionUse {
     max_unproved: Option<u32>,
     never_twice: bool,
     pub circuits: HashMap<Vec<usize>, CircuitUse>,
+    /// If she uploads: by each circuit's sorted relays.
+    pieces: HashMap<Vec<usize>, PieceUse>,
 }
 
 /// What it sent through one set of relays.
@@ -34,6 +38,8 @@ struct Ending {
     at_us: i64,
     unproved: bool,
     cells: u32,
+    /// Whether it is an Unproved piece whose key she destroyed on her own verdict.
+    is_spoiled_piece: bool,
 }
 
 #[derive(Default)]
@@ -43,9 +49,13 @@ struct Count {
     largest: u32,
 }
 
+fn is_her_verdict(sent: &Sent) -> bool {
+    sent.judged_us.is_some_and(|judged_us| sent.saved_us.is_none_or(|saved_us| judged_us < saved_us))
+}
+
 impl SessionUse {
     pub fn new(client: usize, max_unproved: Option<u32>) -> Self {
-        Self { client, max_unproved, never_twice: false, circuits: HashMap::default() }
+        Self { client, max_unproved, never_twice: false, circuits: HashMap::default(), pieces: HashMap::default() }
     }
 
     fn may_fade(&self) -> bool {
@@ -56,16 +66,27 @@ impl SessionUse {
     /// had timed it by then, or if her count is strict, and so allows no doubt. The log's verdict counts from when it came.
     fn unproved_from_us(&self, trip: &Trip, sent: &Sent, is_virtual: bool) -> Option<i64> {
         let judged_us = sent.judged_us?;
-        let is_her_verdict = sent.saved_us.is_none_or(|saved_us| judged_us < saved_us);
         let is_strict = self.max_unproved.is_some() || trip.policy.never_twice;
         let was_timed = !is_virtual && trip.reason.as_deref() == Some("too_slow");
-        let replied_us = sent.replied_us.filter(|_| is_her_verdict && (is_strict || was_timed));
+        let replied_us = sent.replied_us.filter(|_| is_her_verdict(sent) && (is_strict || was_timed));
         Some(judged_us.min(replied_us.unwrap_or(judged_us)))
     }
 
-    pub fn note(&mut self, trip: &Trip, sent: &Sent, is_virtual: bool) {
+    pub fn note(&mut self, trip: &Trip, sent: &Sent, world: &World) {
         self.never_twice |= trip.policy.never_twice;
-        let unproved_us = self.unproved_from_us(trip, sent, is_virtual);
+        let (client, is_piece) = (&world.clients[trip.client], trip.is_piece(world));
+        let unproved_us = self.unproved_from_us(trip, sent, client.is_virtual);
+        let is_spoiled_piece =
+            is_piece && is_her_verdict(sent) && self.max_unproved.is_none() && !trip.policy.never_twice;
+        if client.uploads {
+            let mut relays = sent.relays.clone();
+            relays.sort_unstable();
+            let used = self.pieces.entry(relays).or_default();
+            used.note(sent);
+            if is_piece {
+                used.note_piece(sent, unproved_us.filter(|_| is_spoiled_piece));
+            }
+        }
         let (last_payload, may_fade) = ((sent.last_payload_us, sent.id), self.may_fade());
         let unused = || CircuitUse { first_sent_us: sent.sent_us, last_payload, endings: Vec::new() };
         let circuit = self.circuits.entry(sent.relays.clone()).or_insert_with(unused);
@@ -74,7 +95,12 @@ impl SessionUse {
             circuit.last_payload = last_payload;
         }
         if let Some(at_us) = unproved_us.or(sent.replied_us.filter(|_| may_fade)) {
-            circuit.endings.push(Ending { at_us, unproved: unproved_us.is_some(), cells: sent.least_cells() });
+            circuit.endings.push(Ending {
+                at_us,
+                unproved: unproved_us.is_some(),
+                cells: sent.least_cells(),
+                is_spoiled_piece,
+            });
         }
     }
 
@@ -86,14 +112,20 @@ impl SessionUse {
         })
     }
 
+    /// The same for each circuit that did not rest, or stop, as its pieces called for. Under never-twice they count as any other.
+    pub fn unrested(&mut self) -> impl Iterator<Item = (Fault, TripId)> {
+        let may_rest = !self.never_twice;
+        self.pieces.drain().filter(move |_| may_rest).flat_map(|(_, used)| used.faults())
+    }
+
     /// When circuits passed the count, in order.
     fn stops(&self) -> Vec<(i64, &[usize])> {
         let each = self.circuits.iter().flat_map(|(relays, used)| used.endings.iter().map(|&end| (end, &relays[..])));
-        let mut endings: Vec<_> = each.collect();
+        let mut endings: Vec<_> = each.filter(|(ending, _)| !ending.is_spoiled_piece).collect();
         endings.sort_unstable();
         let allowed = u64::from(self.max_unproved.unwrap_or(DEFAULT_COUNT)) * ONE;
         let (mut counts, mut stops) = (HashMap::<_, Count>::default(), Vec::<(i64, &[usize])>::new());
-        for (Ending { at_us, unproved, cells }, relays) in endings {
+        for (Ending { at_us, unproved, cells, .. }, relays) in endings {
             let count = counts.entry(relays).or_default();
             let is_lossy = || stops.iter().rev().nth(STOPS_TO_FADE - 1).is_some_and(|stop| at_us - stop.0 <= FADING_US);
             if unproved {

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use alibi_judge::{
-    Cargo, Costs, Disc, Fault, Judge, Outcome, Receipt, Report, Sent, Summary, Terms, Timing, Trip, TripId,
+    Cargo, Costs, Disc, Fault, Judge, Outcome, Probe, Receipt, Report, Rests, Sent, Summary, Terms, Timing, Trip,
+    TripId,
 };
 use alibi_world::{Action, Client, Endpoint, Event, Node, Place, Policy, Relay, Which, World};
 
@@ -389,6 +390,57 @@ fn a_count_fades_only_for_a_default_never_once_session_with_two_recent_stops() {
     assert_eq!(overruns(2, 10, 50, &|r| r.asked.never_twice = r.sent.id.seq == 0), 1);
     let large = |r: &mut Record| r.sent.cells = if r.proved { 2 } else { 6 };
     assert_eq!((overruns(2, 10, 30, &large), overruns(2, 10, 29, &large)), (0, 1));
+}
+
+/// The faults in an upload of one piece a second, of four cells each. In the story, `.` is a Proved piece and `x` an Unproved
+/// one, `r` begins a rest, and `+` and `-` are probes that are in time and late.
+fn faults_of_upload(story: &str, client: usize, never_twice: bool) -> Vec<Fault> {
+    let mut world = World::clone(&world());
+    world.clients.iter_mut().for_each(|client| client.uploads = true);
+    let (mut judge, mut rests) = (Judge::new(world.into()), Rests::default());
+    for (second, step) in (0..).zip(story.chars()) {
+        let left_us = second * SECOND;
+        match step {
+            'r' => rests.began_us.push(left_us),
+            '+' | '-' => rests.probes.push(Probe { left_us, came_us: left_us + 21_000, in_time: step == '+' }),
+            _ => {
+                let mut record = if step == 'x' { unproved(second) } else { honest(second) };
+                (record.client, record.asked.never_twice) = (client, never_twice);
+                (record.sent.cells, record.sent.rests) = (4, std::mem::take(&mut rests));
+                judge.offer(&[Trip { cargo: Some(Cargo { piece: Some([1; 8]), keys: Vec::new() }), ..trip(&record) }]);
+            }
+        }
+    }
+    let summary = judge.finish();
+    let faults = [Fault::PayloadAfterCount, Fault::PayloadInRest, Fault::PayloadAfterLastRest];
+    faults.into_iter().filter(|fault| summary.found(*fault) > 0).collect()
+}
+
+#[test]
+fn unproved_pieces_must_rest_a_circuit_until_enough_fresh_probes_in_a_row_are_in_time() {
+    for story in ["xxx.xxx.xxx.", "xxxxr++.", "xxxxr+-++.", &"x....".repeat(60), &("x...".repeat(20) + "xr++.")] {
+        assert_eq!(faults_of_upload(story, 0, false), [], "{story}");
+    }
+    for story in ["xxxx.", "xxxxr.", "xxxxr+.", "xxxxr+-+.", "++xxxx.", &"x...".repeat(21)] {
+        assert_eq!(faults_of_upload(story, 0, false), [Fault::PayloadInRest], "{story}");
+    }
+}
+
+#[test]
+fn a_rest_after_little_proved_must_be_final() {
+    let rests = |count, proved| (".".repeat(proved) + "xxxxr++").repeat(count) + ".";
+    for (count, proved, is_final) in [(2, 0, false), (3, 11, true), (10, 12, false), (11, 15, true), (20, 16, false)] {
+        let faults = faults_of_upload(&rests(count, proved), 0, false);
+        assert_eq!(faults, Vec::from_iter(is_final.then_some(Fault::PayloadAfterLastRest)), "{count} {proved}");
+    }
+}
+
+#[test]
+fn under_her_own_count_or_never_twice_pieces_must_stop_a_circuit() {
+    assert_eq!(
+        [(1, false), (0, true)].map(|(client, twice)| faults_of_upload("xxxxr++.", client, twice)),
+        [[Fault::PayloadAfterCount]; 2]
+    );
 }
 
 #[test]

@@ -87,6 +87,8 @@ pub struct Client {
     pub is_virtual: bool,
     /// Whether the report counts it among the breaking story's clients.
     pub story: bool,
+    /// Whether her requests are offered as pieces of an upload, which rest a circuit where others would stop it.
+    pub uploads: bool,
 }
 
 /// Where a client's settings say that she is.
@@ -281,6 +283,7 @@ impl Client {
             last_mile: LastMile::default(),
             is_virtual: false,
             story: false,
+            uploads: false,
         }
     }
 
@@ -310,12 +313,13 @@ impl Client {
             last_mile: LastMile::read(row)?,
             is_virtual: flag(row, "virtual")?,
             story: flag(row, "story")?,
+            uploads: flag(row, "uploads")?,
             ..usual
         })
     }
 
     pub(crate) fn cells(&self, endpoints: &[Endpoint]) -> Cells {
-        let values: [&dyn ToString; 20] = [
+        let values: [&dyn ToString; 21] = [
             &self.name,
             &self.place.lat,
             &self.place.lon,
@@ -336,6 +340,7 @@ impl Client {
             &self.is_virtual,
             if self.story { &true } else { &"" },
             &self.town.cell(),
+            if self.uploads { &true } else { &"" },
         ];
         values.map(ToString::to_string).into()
     }
@@ -344,7 +349,7 @@ impl Client {
 impl Tabular for Client {
     const COLUMNS: &str = "name,lat,lon,endpoint,never,never_twice,max_unproved,per_minute,request_bytes,reply_bytes,\
                            last_mile_ms,last_mile_jitter_ms,last_mile_loss,last_mile_mbit,last_mile_buffer_ms,\
-                           last_mile_policer_mbit,last_mile_stalls_per_s,virtual,story,town";
+                           last_mile_policer_mbit,last_mile_stalls_per_s,virtual,story,town,uploads";
     const RETIRED: &[&str] = &["fixed"];
     const REQUIRED: usize = 4;
 }

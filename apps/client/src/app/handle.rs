@@ -131,7 +131,8 @@ impl Waiters {
 }
 
 enum Order {
-    Offer(Request, Waiters),
+    /// With whether it is a piece.
+    Offer(Request, bool, Waiters),
     KeepTo(String),
     Inquire(Option<(ItemTag, Day)>, oneshot::Sender<Found>),
     Close,
@@ -199,7 +200,7 @@ impl Client {
     #[cfg(any(test, feature = "scripted"))]
     pub fn answering(answer: impl Fn(Request) -> Result<Reply, NoReply> + Send + Sync + 'static) -> Self {
         let orders = Arc::new(move |order| {
-            if let Order::Offer(request, Waiters { reply: Some(reply), .. }) = order {
+            if let Order::Offer(request, _, Waiters { reply: Some(reply), .. }) = order {
                 reply.send(answer(request)).ok();
             }
         });
@@ -217,15 +218,15 @@ impl Client {
 
     /// Starts a round trip. Any number may be in flight; they leave in order, and may end in any.
     pub fn round_trip(&self, request: Request) -> Trip {
-        self.offer(request, true)
+        self.offer(request, true, false)
     }
 
-    /// For a stream: the verdict comes at once, and must count for nothing until it is saved.
-    pub fn paced_round_trip(&self, request: Request) -> Trip {
-        self.offer(request, false)
+    /// For a stream: the verdict comes at once, and must count for nothing until it is saved. See [`Offer::is_piece`].
+    pub fn paced_round_trip(&self, request: Request, is_piece: bool) -> Trip {
+        self.offer(request, false, is_piece)
     }
 
-    fn offer(&self, request: Request, is_careful: bool) -> Trip {
+    fn offer(&self, request: Request, is_careful: bool, is_piece: bool) -> Trip {
         let (reply, verdict, saved) = (oneshot::channel(), oneshot::channel(), oneshot::channel());
         let waiters = Waiters {
             reply: Some(reply.0),
@@ -236,7 +237,7 @@ impl Client {
             attempts: 1,
             receipt: None,
         };
-        self.order(Order::Offer(request, waiters));
+        self.order(Order::Offer(request, is_piece, waiters));
         Trip { reply: reply.1, verdict: verdict.1, saved: saved.1 }
     }
 
@@ -368,10 +369,10 @@ impl Worker {
                     self.driver.hush(self.id);
                 }
                 match order {
-                    Ok(Order::Offer(request, waiters)) => {
+                    Ok(Order::Offer(request, is_piece, waiters)) => {
                         let tag = tags.next().expect("the range is endless");
                         self.waiters.insert(tag, waiters);
-                        self.driver.offer(self.id, Offer { tag, request });
+                        self.driver.offer(self.id, Offer { tag, request, is_piece });
                     }
                     Ok(Order::KeepTo(bureau)) => self.driver.keep_to(self.id, &bureau),
                     Ok(Order::Inquire(item, answer)) => {

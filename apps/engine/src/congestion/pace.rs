@@ -113,6 +113,11 @@ impl Pace {
         self.has_had_bulk.then_some((self.path.deviation_s() * 1e6) as u32)
     }
 
+    /// The time between two cells.
+    pub fn gap(&self) -> Duration {
+        Duration::from_secs_f64(1.0 / self.rate.max(SLOW_LINK))
+    }
+
     fn is_searching(&self) -> bool {
         self.steps_left == 0
     }

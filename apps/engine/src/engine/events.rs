@@ -37,6 +37,8 @@ impl Core {
     }
 
     fn handle(&mut self, id: LinkId, event: WireEvent, turn: &mut Turn) {
+        let is_rests =
+            matches!(event, WireEvent::Probed { trip, outcome } if self.rest_probed(id, trip, outcome, turn));
         let circuit = &mut self.circuits[id];
         let is_lookouts = match (&event, &mut circuit.proving) {
             (WireEvent::Probed { trip, .. }, Some(proving)) => proving.lookout.probe_ended(*trip),
@@ -97,7 +99,7 @@ impl Core {
             // The circuit's health has its own timer for those, and the close that follows says more.
             WireEvent::Probed { outcome: Err(Flaw::TimedOut | Flaw::Closed), .. } => {}
             // Watching one circuit must not slow her on the others.
-            WireEvent::Probed { .. } if is_lookouts => circuit.health.heard_endpoint(turn.now),
+            WireEvent::Probed { .. } if is_lookouts || is_rests => circuit.health.heard_endpoint(turn.now),
             WireEvent::Probed { outcome, .. } => {
                 let timings = outcome.ok();
                 circuit.health.heard_endpoint(turn.now);

@@ -19,6 +19,7 @@ mod outcome;
 mod payload;
 mod questions;
 mod resting;
+mod rests;
 mod rhythm;
 mod run;
 mod state;

@@ -29,7 +29,7 @@ impl Core {
             return left.last_payload = at;
         }
         let session = self.session.as_mut().expect("a clearance has a session");
-        let owed = proving.gate.passed(&proving.course, session);
+        let owed = proving.gate.passed(&proving.course, session, flight.attempt.offer.is_piece, &mut self.counts);
         proving.lookout.sent(owed.id().seq);
         if owed.id().seq == 0 {
             tracing::debug!("the first payload of session {} is leaving", owed.id().session);

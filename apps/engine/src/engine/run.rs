@@ -52,6 +52,7 @@ impl Core {
             if !self.traffic.allowance.has_met_queue(now) {
                 self.try_tcp(turn);
             }
+            self.mind_rests(turn);
             self.check_circuits(turn);
             self.mind_connections(turn);
             self.mind_comeback(now);

@@ -54,6 +54,7 @@ pub struct Core {
     /// It starts with the first payload circuit, since it names a log shard.
     pub(super) session: Option<Session>,
     pub(super) counts: Counts,
+    pub(super) rests: Vec<super::rests::Probing>,
 
     pub(super) offers: Offers,
     pub(super) outbox: Outbox,
@@ -157,6 +158,7 @@ impl Core {
                 profile.max_unproved.or((profile.purpose == Purpose::SendAnyway).then_some(u32::MAX)),
                 profile.stop_after,
             ),
+            rests: Vec::new(),
             offers: Offers::default(),
             outbox: Outbox::new(kept),
             questions: Questions::default(),

@@ -17,13 +17,13 @@ const CLOSE_WAIT: Duration = Duration::from_secs(7);
 
 impl Line {
     /// Sends a step until it has a reply, or there is no hope of one.
-    async fn persist(&self, request: Request) -> Result<(Reply, Option<Proof>), NoReply> {
+    async fn persist(&self, request: Request, is_piece: bool) -> Result<(Reply, Option<Proof>), NoReply> {
         // A program that is only connecting is better told at once that payload cannot leave.
         let waits_out_refusals = matches!(request, Request::Stream { step: Step::Exchange(_), .. });
         let is_close = matches!(request, Request::Stream { step: Step::Close { .. }, .. });
         let (began, mut lost) = (Instant::now(), 0);
         let why = loop {
-            let answer = self.attempt(request.clone()).await;
+            let answer = self.attempt(request.clone(), is_piece).await;
             self.park(matches!(answer, Err(NoReply::Refused(Refusal::BureauChanged))));
             match answer {
                 Ok((reply, proof)) => {
@@ -57,13 +57,14 @@ impl Line {
 
     /// Nobody waits for it, but a service would keep its connection until the stream expired.
     fn close_behind(&self, close: Request) {
-        let (line, give_up, mut attempt) = (self.clone(), Instant::now() + PATIENCE, self.attempt(close.clone()));
+        let (line, give_up, mut attempt) =
+            (self.clone(), Instant::now() + PATIENCE, self.attempt(close.clone(), false));
         tokio::spawn(async move {
             while attempt.await.is_err_and(|why| why != NoReply::Lost && !line.is_over(&why))
                 && Instant::now() < give_up
             {
                 sleep(RETRY_WAIT).await;
-                attempt = line.attempt(close.clone());
+                attempt = line.attempt(close.clone(), false);
             }
         });
     }
@@ -86,11 +87,15 @@ impl Carrier for Line {
     }
 
     async fn call(&self, request: Request) -> Result<Reply, NoReply> {
-        Ok(self.persist(request).await?.0)
+        Ok(self.persist(request, false).await?.0)
     }
 
     async fn call_to_prove(&self, request: Request) -> Result<(Reply, Option<Proof>), NoReply> {
-        self.persist(request).await
+        self.persist(request, false).await
+    }
+
+    async fn call_with_piece(&self, request: Request) -> Result<(Reply, Option<Proof>), NoReply> {
+        self.persist(request, true).await
     }
 }
 

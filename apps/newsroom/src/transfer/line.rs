@@ -176,12 +176,16 @@ impl Line {
     /// Starts one round trip. It is counted from now on, whether or not its reply is awaited.
     ///
     /// In a session that names an item, its proof comes only once the log has saved it as Proved. A piece's key leaves on that.
-    pub(crate) fn attempt(&self, request: Request) -> impl Future<Output = Result<(Reply, Proof), NoReply>> + use<> {
+    pub(crate) fn attempt(
+        &self,
+        request: Request,
+        is_piece: bool,
+    ) -> impl Future<Output = Result<(Reply, Proof), NoReply>> + use<> {
         let count = Count { trips: 1, sent_bytes: request.cargo().len() as u64, received_bytes: 0 };
         self.0.tally.send_modify(|tally| tally.pending += count);
         let ((answer, reply), room) = (oneshot::channel(), request.room());
         let (line, trip, followed) =
-            (self.clone(), self.0.client.paced_round_trip(request), self.0.followed.subscribe());
+            (self.clone(), self.0.client.paced_round_trip(request, is_piece), self.0.followed.subscribe());
         tokio::spawn(async move {
             line.follow(trip, count, room, answer).await;
             drop(followed);

@@ -34,7 +34,8 @@ const LONGEST_USUAL_HOLD: Duration = Duration::from_secs(1);
 pub struct CircuitState {
     pub events: VecDeque<Event>,
     pub shape: Shape,
-    pub payload_stopped: bool,
+    /// No more payload leaves for the round trips below this.
+    pub stopped_below: Trip,
     pub payload_held: bool,
     pub queries_held: bool,
     /// Smoothed figures. They set timers only.
@@ -343,7 +344,7 @@ impl Flight {
     /// Marks a loss, and ends the flight unless payload may be sent again.
     fn may_recover(&mut self, shared: &mut CircuitState) -> bool {
         self.spoil(Flaw::Lost, shared);
-        if shared.payload_stopped {
+        if self.trip < shared.stopped_below {
             self.fail(Flaw::Lost, shared);
         }
         !self.finished

@@ -69,6 +69,8 @@ pub struct ClientCircuit {
     /// When a cell must leave even if it is empty.
     confirm_by: Option<Stamp>,
     stop_due: Option<Stamp>,
+    /// The endpoint is to stop the round trips below this.
+    told_below: Trip,
     last_sent: Stamp,
     prompt: bool,
     /// The packets that have left or come beside round trips and their questions, since that was last asked.
@@ -109,7 +111,7 @@ impl ClientCircuit {
         let shared = CircuitState {
             events: VecDeque::new(),
             shape,
-            payload_stopped: !route.carries_payload(),
+            stopped_below: if route.carries_payload() { 0 } else { Trip::MAX },
             payload_held: false,
             queries_held: false,
             usual_rtt: route.expected_rtt,
@@ -130,6 +132,7 @@ impl ClientCircuit {
             inbound: control::Inbound::default(),
             confirm_by: None,
             stop_due: None,
+            told_below: 0,
             last_sent: now,
             prompt: false,
             upkeep: 0,
@@ -204,7 +207,7 @@ impl ClientCircuit {
     /// Starts a round trip. After `timeout` it finishes as `TimedOut`.
     pub fn send(&mut self, now: Stamp, request: Vec<u8>, tag: u64, timeout: Duration) -> Result<Trip, SendError> {
         SendError::check_length(&request, MAX_MESSAGE_BYTES)?;
-        if self.shared.payload_stopped {
+        if self.next_trip < self.shared.stopped_below {
             return Err(SendError::NoPayload);
         }
         self.launch(Cargo::Payload { request, tag }, now + timeout)
@@ -278,19 +281,37 @@ impl ClientCircuit {
     /// Stops payload for good, resends included. Control messages and probes still flow, and the replies to
     /// requests that have wholly left may still come.
     pub fn stop_payload(&mut self) {
-        self.shared.payload_stopped = true;
+        self.shared.stopped_below = Trip::MAX;
         self.each_flight(Flight::stop_payload);
     }
 
     /// The same, and tells the endpoint to send no more of those replies. What it has sent by then is still timed.
     pub fn stop_both_ways(&mut self, now: Stamp) {
-        self.stop_due.get_or_insert(now);
+        self.tell_stop(Trip::MAX, now);
         self.stop_payload();
+    }
+
+    /// The same for the round trips that have been started, and for no later one.
+    pub fn stop_so_far(&mut self, now: Stamp) {
+        self.tell_stop(self.next_trip, now);
+        self.shared.stopped_below = self.shared.stopped_below.max(self.next_trip);
+        self.each_flight(Flight::stop_payload);
+    }
+
+    fn tell_stop(&mut self, below: Trip, now: Stamp) {
+        if below > self.told_below {
+            (self.told_below, self.stop_due) = (below, Some(now));
+        }
+    }
+
+    fn stop_frame(&self) -> Frame<'static> {
+        if self.told_below == Trip::MAX { Frame::Stop } else { Frame::StopBelow(self.told_below) }
     }
 
     /// When to tell the endpoint so, for as long as it may owe a reply.
     fn stop_due(&self) -> Option<Stamp> {
-        self.stop_due.filter(|_| self.flights.iter().any(Flight::awaits_reply))
+        self.stop_due
+            .filter(|_| self.flights.iter().take_while(|it| it.trip < self.told_below).any(Flight::awaits_reply))
     }
 
     /// Drops a round trip of which no cell has left, with no event. Returns whether it was one.

@@ -148,7 +148,7 @@ impl ClientCircuit {
             self.stop_due = Some(now + 2 * self.shared.timeout());
             self.each_flight(|flight, shared| flight.lose_patience(now, shared));
             let mut draft = self.draft();
-            draft.push(&Frame::Stop);
+            draft.push(&self.stop_frame());
             self.onion.send(&mut draft.cell, draft.depth, None, 0, out);
         }
         let mut asks = asks.iter().peekable();

@@ -55,7 +55,8 @@ pub struct Circuit {
     building: Option<Box<Building>>,
     heard: Stamp,
     floor: Trip,
-    is_stopped: bool,
+    /// No more payload passes for the round trips below this.
+    stopped_below: Trip,
     jobs: BTreeMap<Trip, Job>,
     job_bytes: usize,
     notices: Notices,
@@ -91,7 +92,7 @@ impl Circuit {
             })),
             heard: now,
             floor: 0,
-            is_stopped: false,
+            stopped_below: 0,
             jobs: BTreeMap::new(),
             job_bytes: 0,
             notices: Notices::default(),
@@ -165,11 +166,9 @@ impl Circuit {
         let (now, circuit, shape) = (arrival.now, arrival.handle, self.mode.shape);
         match frame {
             Frame::Floor(floor) => self.raise_floor(floor),
-            Frame::Stop => {
-                self.is_stopped = true;
-                self.jobs.values_mut().filter(|job| !job.is_probe).for_each(Job::stop);
-            }
-            Frame::Request { .. } | Frame::Resend { .. } if self.is_stopped => {}
+            Frame::Stop => self.stop_below(Trip::MAX),
+            Frame::StopBelow(trip) => self.stop_below(trip),
+            Frame::Request { trip, .. } | Frame::Resend { trip, .. } if trip < self.stopped_below => {}
             Frame::Request { trip, gap_us, chunk } if self.mode.carries_payload && arrival.has_room => {
                 self.pacer.gap = Duration::from_micros(gap_us.into());
                 self.start(trip, false, arrival.tag)?;
@@ -198,6 +197,11 @@ impl Circuit {
             _ => {}
         }
         Some(())
+    }
+
+    fn stop_below(&mut self, trip: Trip) {
+        self.stopped_below = self.stopped_below.max(trip);
+        self.jobs.range_mut(..trip).map(|(_, job)| job).filter(|job| !job.is_probe).for_each(Job::stop);
     }
 
     fn raise_floor(&mut self, floor: Trip) {

@@ -48,7 +48,15 @@ pub trait Carrier: Clone + Send + Sync + 'static {
     /// Sends the request until it has a reply, or there is no hope of one.
     fn call(&self, request: Request) -> impl Future<Output = Result<Reply, Self::Error>> + Send;
 
-    /// The same, with a proof that may come later. There is none if the request left more than once, or the carrier knows of no verdicts.
+    /// The same as [`Self::call_to_prove`], for a request whose content is all under a key that waits for that proof.
+    fn call_with_piece(
+        &self,
+        request: Request,
+    ) -> impl Future<Output = Result<(Reply, Option<Proof>), Self::Error>> + Send {
+        self.call_to_prove(request)
+    }
+
+    /// The same as [`Self::call`], with a proof that may come later. There is none if the request left more than once, or the carrier knows of no verdicts.
     fn call_to_prove(
         &self,
         request: Request,
@@ -241,7 +249,11 @@ impl<C: Carrier> Stream<C> {
         let mut is_first = true;
         loop {
             let request = Request::Stream { id: self.id, step: Step::Exchange(exchange.clone()) };
-            match self.carrier.call_to_prove(request).await.map_err(StreamError::Carrier)? {
+            let answer = match ticket {
+                Some(_) => self.carrier.call_with_piece(request).await,
+                None => self.carrier.call_to_prove(request).await,
+            };
+            match answer.map_err(StreamError::Carrier)? {
                 (Reply::Slice(slice), proof) => {
                     return Ok(Exchanged { number: exchange.number, slice, ticket, proof: proof.filter(|_| is_first) });
                 }

@@ -22,6 +22,7 @@ impl Scenery {
             town: client.hint().map(point),
             address,
             is_virtual: client.is_virtual,
+            uploads: client.uploads,
             endpoint: client.endpoint.map(|endpoint| self.world.endpoints[endpoint].name.clone()),
             policy: client.policy,
             max_unproved: client.max_unproved,
@@ -72,6 +73,7 @@ pub(super) fn news(event: Event) -> Option<What> {
             What::Sent { tag, id, relays, instance, snapshot, shard }
         }
         Event::Replied { tag, reply: Reply::Failed(_) } => What::Failed { tag },
+        Event::Rest { relays, news } => What::Rest { relays, news },
         Event::Counted { tag } => What::Counted { tag },
         Event::Ended { tag, last_payload, verdict, cells, retry, .. } => {
             What::Ended { tag, last_payload_ns: last_payload.raw_ns, verdict, cells, retry }

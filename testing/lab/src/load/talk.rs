@@ -5,6 +5,7 @@ use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
 use alibi_base::{PublicKey, codec};
+use alibi_client::RestNews;
 use alibi_judge::Cargo;
 use alibi_proof::{Point, Verdict};
 use alibi_protocol::Contacts;
@@ -40,6 +41,7 @@ pub struct Reporter {
     pub town: Option<Point>,
     pub address: Ipv4Addr,
     pub is_virtual: bool,
+    pub uploads: bool,
     /// `None` for any bureau.
     pub endpoint: Option<String>,
     pub policy: Policy,
@@ -137,6 +139,10 @@ pub enum What {
         cells: u32,
         /// The tag of the next attempt at the same offer.
         retry: Option<u64>,
+    },
+    Rest {
+        relays: Vec<PublicKey>,
+        news: RestNews,
     },
     /// `restarted` if it was sent before the process last started.
     Saved {

@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use super::talk::{Reporter, What};
 use crate::stage::echo;
 
-/// Only a world's first clients upload, lest the sealing count in a large run's figures.
+/// Of the clients that are not marked as uploading, only the first seal, lest that count in a large run's figures.
 const UPLOADERS: usize = 256;
 /// A shorter request has no room for a key beside a piece.
 const LEAST_REQUEST_BYTES: usize = 128;
@@ -39,17 +39,19 @@ impl Uploads {
     /// A client's next offer, and the news of it.
     pub fn offer(&mut self, reporter: &Reporter, tag: u64) -> (Offer, What) {
         let mut request = reporter.request(tag);
-        let cargo = (reporter.client < UPLOADERS && request.len() >= LEAST_REQUEST_BYTES).then(|| {
-            let room = request.len() - echo::NAMING_BYTES;
-            let again = self.refused.entry(reporter.client).or_default().pop_if(|(frame, _)| frame.len() <= room);
-            let (frame, ticket) = again
-                .unwrap_or_else(|| self.sealers.entry(reporter.client).or_default().seal(&mut vec![0; room], room));
-            request[echo::NAMING_BYTES..][..frame.len()].copy_from_slice(&frame);
-            let cargo = overhear(&frame);
-            self.requests.insert(tag, (request.clone(), Some((frame, ticket))));
-            cargo
-        });
-        (Offer::message(tag, echo::SERVICE, request), What::Offered { tag, cargo })
+        let cargo =
+            ((reporter.uploads || reporter.client < UPLOADERS) && request.len() >= LEAST_REQUEST_BYTES).then(|| {
+                let room = request.len() - echo::NAMING_BYTES;
+                let again = self.refused.entry(reporter.client).or_default().pop_if(|(frame, _)| frame.len() <= room);
+                let (frame, ticket) = again
+                    .unwrap_or_else(|| self.sealers.entry(reporter.client).or_default().seal(&mut vec![0; room], room));
+                request[echo::NAMING_BYTES..][..frame.len()].copy_from_slice(&frame);
+                let cargo = overhear(&frame);
+                self.requests.insert(tag, (request.clone(), Some((frame, ticket))));
+                cargo
+            });
+        let is_piece = reporter.uploads && cargo.as_ref().is_some_and(|cargo| cargo.piece.is_some());
+        (Offer { is_piece, ..Offer::message(tag, echo::SERVICE, request) }, What::Offered { tag, cargo })
     }
 
     /// `None` if it is nothing to the judge. A piece gets the client's own verdict on its first attempt, which

@@ -6,8 +6,9 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use alibi_base::PublicKey;
+use alibi_client::RestNews;
 use alibi_earth::{NodeId, Trail};
-use alibi_judge::{Judge, Outcome, Sent, Trip, TripId};
+use alibi_judge::{Judge, Outcome, Probe, Rests, Sent, Trip, TripId};
 use alibi_net::clock;
 use alibi_proof::Verdict;
 use alibi_records::receipts::{ClaimId, SessionId};
@@ -44,6 +45,8 @@ pub struct Recorder<'a> {
     /// For each attempt at an offer that has more than one, the first one's tag.
     firsts: HashMap<u64, u64>,
     retried: HashMap<u64, Attempts>,
+    /// By each uploading client and its circuit's sorted relays.
+    rests: HashMap<(usize, Vec<PublicKey>), Resting>,
     pub settled: HashSet<usize>,
     pub sessions: HashSet<SessionId>,
     /// When a client was first told of a Proved receipt, on the raw clock.
@@ -56,6 +59,14 @@ struct Attempts {
     /// How many are under way, besides one.
     others: usize,
     finished: Vec<Trip>,
+}
+
+/// What a client has told of a circuit's rests since its latest round trip, which was of this session.
+#[derive(Default)]
+struct Resting {
+    session: u128,
+    told: Rests,
+    probes_left_us: HashMap<u32, i64>,
 }
 
 pub fn trip_id(id: ClaimId) -> TripId {
@@ -83,6 +94,7 @@ impl<'a> Recorder<'a> {
             tags: HashMap::default(),
             firsts: HashMap::default(),
             retried: HashMap::default(),
+            rests: HashMap::default(),
             settled: HashSet::default(),
             sessions: HashSet::default(),
             first_proved_ns: None,
@@ -152,8 +164,15 @@ impl<'a> Recorder<'a> {
             }
             What::Sent { tag, id, relays, instance, snapshot, shard } => {
                 let meant_for = self.instances.get(&instance).copied();
-                let sent =
+                let mut sent =
                     Sent { shard: shard.into(), meant_for, ..self.sent(client, trip_id(id), &relays, snapshot, at_us) };
+                if self.stage.world.clients[client].uploads {
+                    let (session, resting) = (sent.id.session, self.resting(client, relays));
+                    let told = std::mem::take(&mut resting.told);
+                    if std::mem::replace(&mut resting.session, session) == session {
+                        sent.rests = told;
+                    }
+                }
                 self.tags.insert(sent.id, tag);
                 self.sessions.insert(id.session);
                 let trip = self.trip(tag);
@@ -172,9 +191,25 @@ impl<'a> Recorder<'a> {
                     (trip.outcome, trip.reason) = (Outcome::Unproved, Some(reason.name().into()));
                 }
             }
+            What::Rest { relays, news } => {
+                let Resting { told, probes_left_us, .. } = self.resting(client, relays);
+                match news {
+                    RestNews::Began => told.began_us.push(at_us),
+                    RestNews::ProbeLeft(probe) => _ = probes_left_us.insert(probe, at_us),
+                    RestNews::ProbeCame { probe, in_time } => {
+                        let left_us = probes_left_us.remove(&probe);
+                        told.probes.extend(left_us.map(|left_us| Probe { left_us, came_us: at_us, in_time }));
+                    }
+                }
+            }
             What::Saved { id, verdict, restarted } => return self.saved(trip_id(id), verdict, restarted, at_ns),
         }
         Ok(())
+    }
+
+    fn resting(&mut self, client: usize, mut relays: Vec<PublicKey>) -> &mut Resting {
+        relays.sort_unstable();
+        self.rests.entry((client, relays)).or_default()
     }
 
     fn retry(&mut self, tag: u64, next: u64) {

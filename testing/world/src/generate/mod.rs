@@ -41,6 +41,8 @@ pub struct Options {
     pub any_bureau: bool,
     /// Every client runs on a virtual machine.
     pub all_virtual: bool,
+    /// Every client uploads, under the default count.
+    pub uploads: bool,
     /// No landmark or endpoint is steady.
     pub not_steady: bool,
 }
@@ -57,6 +59,7 @@ impl Default for Options {
             relays: None,
             any_bureau: false,
             all_virtual: false,
+            uploads: false,
             not_steady: false,
         }
     }

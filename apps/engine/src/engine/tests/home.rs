@@ -126,7 +126,11 @@ fn what_she_withdraws_before_it_has_left_never_leaves() {
 fn the_waiting_bytes_of_a_stream_that_was_closed_go_nowhere_and_bind_her_to_nothing() {
     let mut sim = working(63);
     let offer = |sim: &mut Sim, tag, step| {
-        sim.core.offer(Offer { tag, request: Request::Stream { id: 7, step } }, sim.now, &mut sim.shared);
+        sim.core.offer(
+            Offer { tag, request: Request::Stream { id: 7, step }, is_piece: false },
+            sim.now,
+            &mut sim.shared,
+        );
     };
     let (token, bytes) = Default::default();
     let exchange = Exchange { token, number: 0, floor: 0, consumed: 0, offset: 0, bytes, last: false, room: 0 };
@@ -146,7 +150,7 @@ fn an_opening_that_never_got_its_cue_binds_her_to_nothing() {
     let mut sim = working_with(66, |profile| profile.timing = Timing::Echo);
     sim.dead.extend(0..RELAYS);
     let request = Request::Stream { id: 7, step: Step::Open { host: "wiki".into(), port: 80 } };
-    sim.core.offer(Offer { tag: 101, request }, sim.now, &mut sim.shared);
+    sim.core.offer(Offer { tag: 101, request, is_piece: false }, sim.now, &mut sim.shared);
     sim.run_s(11);
     assert!(sim.history()[&101].refused.is_some() && sim.core.streams.at(sim.now).is_none());
 }

@@ -17,6 +17,7 @@ mod places;
 mod printing;
 mod rebuilt;
 mod resting;
+mod rests;
 mod room;
 mod sim;
 mod start;

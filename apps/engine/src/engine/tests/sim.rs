@@ -105,6 +105,8 @@ pub struct Sim {
     pub shown_to: BTreeSet<usize>,
     pub packet_count: u64,
     pub request_bytes: usize,
+    /// Whether she takes all that she sends for an upload's keyed pieces.
+    pub offers_pieces: bool,
     /// Whether somebody drops every payload cell, and nothing else.
     pub drops_payload: bool,
     pub loss: f64,
@@ -229,6 +231,7 @@ impl Sim {
             shown_to: BTreeSet::new(),
             packet_count: 0,
             request_bytes: 400,
+            offers_pieces: false,
             drops_payload: false,
             loss: 0.0,
             mtu: usize::MAX,
@@ -347,7 +350,8 @@ impl Sim {
 
     pub fn offer_request(&mut self, request: Request) -> u64 {
         self.offered += 1;
-        self.core.offer(Offer { tag: self.offered, request }, self.own_now(), &mut self.shared);
+        let is_piece = self.offers_pieces && !request.cargo().is_empty();
+        self.core.offer(Offer { tag: self.offered, request, is_piece }, self.own_now(), &mut self.shared);
         self.offered
     }
 

@@ -1,0 +1,137 @@
+//! Resting the circuits whose pieces call for it, and probing them until they may carry payload again.
+//!
+//! The prover's counts say when a rest is due and when it is over. Until then the standby takes over, if there is one.
+
+use alibi_base::planted::{Fault, planted};
+use alibi_base::{PublicKey, Stamp};
+use alibi_onion::LinkId;
+use alibi_onion::client::{Flaw, Trip};
+use alibi_proof::Timings;
+use alibi_prover::Rest;
+use alibi_records::receipts::Link;
+
+use super::state::Core;
+use crate::congestion::slack::slack_us;
+use crate::routing::chooser::Ending;
+use crate::routing::circuit::Role;
+use crate::turn::Turn;
+use crate::{Event, RestNews};
+
+/// A circuit is left once so many of one rest's probes were late or lost, in all or beyond those of one piece.
+const MOST_MISSES: u32 = 12;
+
+/// The probes of one circuit's rest.
+pub struct Probing {
+    link: LinkId,
+    /// Those that are under way, and when each is overdue.
+    probes: Vec<(Trip, Stamp)>,
+    sent: u32,
+    misses: u32,
+    next_at: Stamp,
+}
+
+impl Core {
+    pub(super) fn mind_rests(&mut self, turn: &mut Turn) {
+        if !self.counts.has_sent_pieces() {
+            return;
+        }
+        for id in self.circuits.ids() {
+            if self.counts.is_rest_due(&self.circuits[id].relays) {
+                self.begin_rest(id, turn);
+            }
+        }
+        let is_held =
+            |link| [Role::Active, Role::Standby].iter().any(|role| self.circuits.in_role(*role) == Some(link));
+        let wanted = |link| self.counts.probes_wanted(&self.circuits[link].relays);
+        let resting = Vec::from_iter(self.circuits.ids().into_iter().filter(|&id| is_held(id) && wanted(id).is_some()));
+        self.rests.retain(|probing| resting.contains(&probing.link));
+        resting.iter().for_each(|&id| self.probe_rest(id, turn));
+        if let Some([active, standby]) = self.circuits.active_and_standby()
+            && resting == [active.id()]
+            && standby.health.is_fit()
+        {
+            (active.role, standby.role) = (Role::Standby, Role::Active);
+        }
+    }
+
+    fn begin_rest(&mut self, id: LinkId, turn: &mut Turn) {
+        let relays = self.circuits[id].relays.clone();
+        let has_them =
+            |others: &[PublicKey]| others.len() == relays.len() && others.iter().all(|it| relays.contains(it));
+        let ids = Vec::from_iter(
+            self.circuits.iter().filter(|it| it.proving.is_some() && has_them(&it.relays)).map(|it| it.id()),
+        );
+        let rest = self.counts.begin_rest(&relays);
+        tracing::debug!(?rest, "a circuit rests");
+        turn.tell(Event::Rest { relays, news: RestNews::Began });
+        if rest != Some(Rest::AfterService) {
+            self.pause.circuit_failed(turn);
+        }
+        self.heed_counts(turn);
+        for id in ids {
+            self.rests.retain(|probing| probing.link != id);
+            if self.circuits[id].link() == Link::Tcp && !planted(Fault::RestKeepsTcp) {
+                // A kernel would go on sending, and resending, what the circuit had given it.
+                self.leave(id, Ending::Closed, turn);
+                self.circuits[id].close();
+            } else if !planted(Fault::RestUntold) {
+                self.circuits[id].wire.stop_so_far(turn.now);
+            }
+        }
+    }
+
+    /// Keeps as many probes under way as must still be in time, and one more, as far apart as a piece's cells.
+    fn probe_rest(&mut self, link: LinkId, turn: &mut Turn) {
+        let at = self.rests.iter().position(|probing| probing.link == link).unwrap_or_else(|| {
+            self.rests.push(Probing { link, probes: Vec::new(), sent: 0, misses: 0, next_at: turn.now });
+            self.rests.len() - 1
+        });
+        let (probing, circuit) = (&mut self.rests[at], &mut self.circuits[link]);
+        let wanted = self.counts.probes_wanted(&circuit.relays).unwrap_or(0);
+        if probing.probes.extract_if(.., |(_, overdue)| turn.reached(*overdue)).count() > 0 {
+            probing.misses += 1;
+            circuit.doubt_unless_just_heard(turn);
+        }
+        if probing.misses > MOST_MISSES + wanted && circuit.health.is_fit() {
+            return self.leave(link, Ending::Late { by_us: 0, far: false }, turn);
+        }
+        // The first leave beside the probe that its health may need. After those, that one comes first.
+        while probing.probes.len() as u32 <= wanted
+            && (probing.sent <= wanted && !circuit.health.is_silent() || circuit.health.is_fit())
+            && turn.reached(probing.next_at)
+            && self.traffic.allowance.take(turn)
+            && let Ok(trip) = circuit.wire.probe(turn.now)
+        {
+            probing.probes.push((trip, turn.after(circuit.wire.timeout() + 2 * circuit.wire.cue_time())));
+            (probing.sent, probing.next_at) = (probing.sent + 1, turn.now + self.traffic.pace.gap());
+            turn.tell(Event::Rest { relays: circuit.relays.clone(), news: RestNews::ProbeLeft(trip) });
+        }
+    }
+
+    /// Takes the end of a probe, and returns whether it was a rest's.
+    pub(super) fn rest_probed(
+        &mut self,
+        link: LinkId,
+        trip: Trip,
+        outcome: Result<Timings, Flaw>,
+        turn: &mut Turn,
+    ) -> bool {
+        let circuit = &mut self.circuits[link];
+        let Some(proving) = &mut circuit.proving else { return false };
+        let Some(probing) = self.rests.iter_mut().find(|probing| probing.link == link) else { return false };
+        let Some(at) = probing.probes.iter().position(|(own, _)| *own == trip) else { return false };
+        probing.probes.remove(at);
+        let in_time = outcome.is_ok_and(|timings| self.counts.probed(&proving.course, &timings));
+        probing.misses += u32::from(!in_time);
+        if let Ok(timings) = outcome {
+            turn.tell(Event::Rest {
+                relays: circuit.relays.clone(),
+                news: RestNews::ProbeCame { probe: trip, in_time },
+            });
+            slack_us(&proving.course, &timings)
+                .into_iter()
+                .for_each(|slack_us| _ = circuit.health.timed(slack_us, turn));
+        }
+        true
+    }
+}
