@@ -205,10 +205,17 @@ impl Roster {
 
     /// Where an instance saves a session's runs. Those of a client who has come from another instance go with its own
     /// clients', or it would come to call every shard.
+    ///
+    /// A call costs as much as dozens of runs. So where there are instances enough to load all shards, each keeps to one.
     pub fn shard_for(&self, instance: &PublicKey, named: u16) -> u16 {
-        let open = &self.index().open;
+        const INSTANCES_A_SHARD: usize = 8;
+        let Index { open, instances, .. } = self.index();
         let own = &open[self.share_of(instance, open.len())];
-        if own.contains(&named) || open.binary_search(&named).is_err() {
+        if open.binary_search(&named).is_err() {
+            named
+        } else if instances.len() >= INSTANCES_A_SHARD * open.len() {
+            own[usize::from(u16::from_le_bytes([instance.0[0], instance.0[1]])) % own.len()]
+        } else if own.contains(&named) {
             named
         } else {
             own[usize::from(named) % own.len()]
@@ -303,5 +310,9 @@ mod tests {
         assert_eq!(shards(&roster), [2, 3, 2, 3, 4, 4, 2, 3, 4, 2, 10]);
         [0, 1].into_iter().for_each(|shard| roster.insert(log(shard, true)));
         assert_eq!(shards(&roster), [0, 1, 4, 5, 4, 5, 4, 5, 4, 5, 10]);
+        let other =
+            |number| Member { name: "rome".into(), ..member(number, Role::Endpoint { surveyed, steady: true }) };
+        (10..70).for_each(|number| roster.insert(other(number)));
+        assert_eq!(shards(&roster), [0, 1, 5, 5, 5, 5, 5, 5, 5, 5, 10]);
     }
 }

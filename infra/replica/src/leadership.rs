@@ -39,6 +39,10 @@ pub(crate) struct Watch(Leadership);
 impl Call for Watch {
     const NAME: &'static str = "replica.watch";
     type Reply = Leadership;
+
+    fn held_for(&self) -> Duration {
+        LONG_POLL
+    }
 }
 
 impl Watch {

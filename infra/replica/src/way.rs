@@ -15,6 +15,8 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 const QUIET: Duration = Duration::from_millis(200);
+/// From afar, a sound way is quiet for its RTT and about this long.
+const ACKNOWLEDGEMENT: Duration = Duration::from_millis(50);
 const HEAD_START: Duration = Duration::from_millis(200);
 const PING_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -44,10 +46,11 @@ impl Way {
     /// Returns once this way is silent and another is not.
     pub async fn give_up(self, node: &Node, ways: impl Fn() -> Vec<Self>) -> Self {
         let ping = async |way: Self| way.call(node, &GetRelease, PING_TIMEOUT).await.ok().map(|_| way);
-        let heard = || node.heard_from(self.helper.unwrap_or(self.to));
+        let first = self.helper.unwrap_or(self.to);
+        let heard = || node.heard_from(first);
         loop {
             let before = heard();
-            sleep(QUIET).await;
+            sleep(QUIET.max(node.rtt(first).unwrap_or_default() + ACKNOWLEDGEMENT)).await;
             if heard() != before {
                 continue;
             }

@@ -1,33 +1,38 @@
 //! Outgoing connections: one for each peer, shared by all calls, and replaced when it falls silent.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Identity, Peer};
 use parking_lot::Mutex;
-use quinn::{ClientConfig, Connection, Endpoint};
+use quinn::{ClientConfig, Endpoint};
 use tokio::sync::watch;
 
+use crate::link::{Link, Links};
 use crate::{Error, tls, transport};
 
 /// QUIC doubles its wait after each lost packet. Giving up early, and dialling afresh, finds a returning peer sooner.
 const HANDSHAKE: Duration = Duration::from_secs(2);
 
 /// A handshake under way, then its result.
-type Attempt = watch::Receiver<Option<Result<Connection, Error>>>;
+type Attempt = watch::Receiver<Option<Result<Arc<Link>, Error>>>;
 
 pub(crate) struct Dialler {
     pub identity: Identity,
     endpoint: Endpoint,
     attempts: Mutex<HashMap<Peer, Attempt>>,
+    links: Arc<Links>,
 }
 
 impl Dialler {
     pub fn new(identity: Identity, endpoint: Endpoint) -> Self {
-        Self { identity, endpoint, attempts: Mutex::default() }
+        let links = Arc::default();
+        tokio::spawn(Links::keep_alive(Arc::downgrade(&links)));
+        Self { identity, endpoint, attempts: Mutex::default(), links }
     }
 
-    pub async fn connection(&self, peer: Peer) -> Result<Connection, Error> {
+    pub async fn link(&self, peer: Peer) -> Result<Arc<Link>, Error> {
         let mut attempt = {
             let mut attempts = self.attempts.lock();
             if !attempts.get(&peer).is_some_and(is_usable) {
@@ -45,14 +50,13 @@ impl Dialler {
     }
 
     /// The connection that calls to this peer now take, if it is made.
-    pub fn current(&self, peer: Peer) -> Option<Connection> {
+    pub fn current(&self, peer: Peer) -> Option<Arc<Link>> {
         self.attempts.lock().get(&peer)?.borrow().clone()?.ok()
     }
 
     /// Has later calls dial afresh. Calls in flight keep the old connection.
-    pub fn forget(&self, peer: Peer, old: &Connection) {
-        let is_old =
-            |attempt: &Attempt| matches!(&*attempt.borrow(), Some(Ok(it)) if it.stable_id() == old.stable_id());
+    pub fn forget(&self, peer: Peer, old: &Arc<Link>) {
+        let is_old = |attempt: &Attempt| matches!(&*attempt.borrow(), Some(Ok(it)) if Arc::ptr_eq(it, old));
         let mut attempts = self.attempts.lock();
         if attempts.get(&peer).is_some_and(is_old) {
             attempts.remove(&peer);
@@ -65,10 +69,10 @@ impl Dialler {
         config.transport_config(transport::settings(true, 0));
         let connecting = self.endpoint.connect_with(config, peer.address, "alibi");
         let connecting = connecting.map_err(|why| Error::Unreachable(why.to_string()))?;
-        let (done, attempt) = watch::channel(None);
+        let ((done, attempt), links) = (watch::channel(None), self.links.clone());
         tokio::spawn(async move {
             done.send_replace(Some(match tokio::time::timeout(HANDSHAKE, connecting).await {
-                Ok(result) => result.map_err(Error::from),
+                Ok(result) => result.map(|connection| links.add(connection)).map_err(Error::from),
                 Err(_) => Err(Error::Unreachable(format!("no answer from {}", peer.address))),
             }))
         });
@@ -77,5 +81,8 @@ impl Dialler {
 }
 
 fn is_usable(attempt: &Attempt) -> bool {
-    attempt.borrow().as_ref().is_none_or(|result| result.as_ref().is_ok_and(|it| it.close_reason().is_none()))
+    attempt
+        .borrow()
+        .as_ref()
+        .is_none_or(|result| result.as_ref().is_ok_and(|it| it.connection.close_reason().is_none()))
 }

@@ -3,6 +3,7 @@
 //! A refusal is a stream reset with a code, so it costs the server no buffer.
 
 use alibi_base::{Hash, wire};
+use bytes::Bytes;
 use quinn::{ConnectionError, ReadError, ReadExactError, RecvStream, SendStream, TransportErrorCode, VarInt};
 use rustls::AlertDescription;
 use serde::Serialize;
@@ -38,10 +39,10 @@ pub(crate) fn decode<T: DeserializeOwned>(message: Vec<u8>) -> Result<T, Error> 
 /// Sends one message after `prefix`, and ends the stream.
 ///
 /// If the write fails, the stream's other direction tells why, or no one is left to tell.
-pub(crate) async fn write(stream: &mut SendStream, prefix: &[u8], message: Vec<u8>) {
+pub(crate) async fn write(stream: &mut SendStream, prefix: &[u8], message: Bytes) {
     let _ = stream.set_priority(i32::from(message.len() <= SHORT_MESSAGE));
     let header = [prefix, &(message.len() as u32).to_be_bytes()].concat();
-    let _ = stream.write_all_chunks(&mut [header.into(), message.into()]).await;
+    let _ = stream.write_all_chunks(&mut [header.into(), message]).await;
     let _ = stream.finish();
 }
 

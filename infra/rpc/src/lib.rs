@@ -1,10 +1,12 @@
 //! Typed calls among the cooperative's nodes, over QUIC with Ed25519 keys pinned both ways.
 //!
 //! A [`Node`] is one UDP port that both makes and serves calls. Each call is one QUIC stream, so a long poll or a large
-//! reply delays no other. A call is tried once: retries, and so idempotence, are left to the caller.
+//! reply delays no other. A call is tried once, and again only if it took a connection to an earlier run of its peer.
+//! Other retries are left to the caller.
 
 mod dial;
 mod frame;
+mod link;
 mod node;
 mod passing;
 mod release;
@@ -33,7 +35,8 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
 
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 
-    /// How long the peer may hold a long poll, during which its silence means nothing.
+    /// How long the peer may hold a long poll, during which its silence means nothing. If that is several seconds, its
+    /// connection counts as idle, and its peer's death takes longer to show.
     fn held_for(&self) -> Duration {
         Duration::ZERO
     }

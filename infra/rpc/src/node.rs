@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use alibi_base::version::RELEASE;
 use alibi_base::{Hash, Identity, Peer, PublicKey};
-use quinn::{Connection, Endpoint, ServerConfig};
+use bytes::Bytes;
+use quinn::{Connection, ConnectionError, Endpoint, ServerConfig};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::dial::Dialler;
@@ -19,6 +20,8 @@ use crate::{Call, Error, frame, tls, transport};
 
 /// A live peer acknowledges a request within three RTTs and this long.
 const ACKNOWLEDGEMENT: Duration = Duration::from_millis(250);
+/// See [`Call::held_for`].
+const LONG_HOLD: Duration = Duration::from_secs(10);
 const LONGEST_DOWNLOAD: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A download's patience is counted in so many steps.
 const LOOKS: u32 = 20;
@@ -42,6 +45,13 @@ impl PartialEq for Line {
     fn eq(&self, other: &Self) -> bool {
         self.0.stable_id() == other.0.stable_id()
     }
+}
+
+/// The reply that a call waits for.
+pub(crate) struct Awaited {
+    pub max_reply: usize,
+    pub timeout: Duration,
+    pub held_for: Duration,
 }
 
 /// What a connection has sent, and those of them that its peer's acknowledgements show to be lost.
@@ -153,19 +163,24 @@ impl Node {
 
     /// A count that changes whenever a packet comes from a peer that is being called, be it only an acknowledgement.
     pub fn heard_from(&self, peer: Peer) -> u64 {
-        self.0.dialler.current(peer).map_or(0, |connection| connection.stats().udp_rx.datagrams)
+        self.0.dialler.current(peer).map_or(0, |link| link.heard())
+    }
+
+    /// The RTT to a peer that is being called.
+    pub fn rtt(&self, peer: Peer) -> Option<Duration> {
+        self.0.dialler.current(peer).map(|link| link.connection.rtt())
     }
 
     /// The packets of the present connection to each peer that is being called.
     pub fn packets(&self) -> HashMap<Peer, Packets> {
         let of = |peer| {
-            let path = self.0.dialler.current(peer)?.stats().path;
+            let path = self.0.dialler.current(peer)?.connection.stats().path;
             Some((peer, Packets { sent: path.sent_packets, lost: path.lost_packets }))
         };
         self.0.dialler.peers().into_iter().filter_map(of).collect()
     }
 
-    /// Makes one call, connecting first if need be. A dead peer fails it within 4 s, whatever the timeout.
+    /// Makes one call, connecting first if need be. A dead peer fails it within 5 s, whatever the timeout.
     pub async fn call<C: Call>(&self, peer: Peer, call: &C, timeout: Duration) -> Result<C::Reply, Error> {
         self.call_with_line(peer, call, timeout).await.map(|(reply, _)| reply)
     }
@@ -183,7 +198,7 @@ impl Node {
     /// Makes a call that shares a line of any speed with others. It times out only once no part of any reply has come from
     /// the peer for so long.
     pub async fn download<C: Call>(&self, peer: Peer, call: &C, patience: Duration) -> Result<C::Reply, Error> {
-        let parts = || self.0.dialler.current(peer).map(|connection| connection.stats().frame_rx.stream);
+        let parts = || self.0.dialler.current(peer).map(|link| link.connection.stats().frame_rx.stream);
         let stall = async {
             let mut idle_looks = 0;
             while idle_looks < LOOKS {
@@ -217,7 +232,8 @@ impl Node {
         call: &C,
         timeout: Duration,
     ) -> Result<(C::Reply, Line), Error> {
-        let reply = self.exchange(peer, prefix, frame::encode(call, C::MAX_REQUEST)?, C::MAX_REPLY, timeout).await;
+        let awaited = Awaited { max_reply: C::MAX_REPLY, timeout, held_for: call.held_for() };
+        let reply = self.exchange(peer, prefix, frame::encode(call, C::MAX_REQUEST)?.into(), awaited).await;
         let reply = reply.and_then(|(reply, line)| Ok((frame::decode(reply)?, line)));
         reply.inspect_err(|error| self.0.misunderstandings.note(peer, C::NAME, error))
     }
@@ -226,26 +242,34 @@ impl Node {
         &self,
         peer: Peer,
         prefix: &[u8],
-        request: Vec<u8>,
-        max_reply: usize,
-        timeout: Duration,
+        request: Bytes,
+        Awaited { max_reply, timeout, held_for }: Awaited,
     ) -> Result<(Vec<u8>, Line), Error> {
-        let deadline = Instant::now() + timeout;
-        let connection = timeout_at(deadline, self.0.dialler.connection(peer)).await.map_err(|_| Error::TimedOut)??;
-        let (sent, heard) = (Instant::now(), connection.stats().udp_rx.datagrams);
-        let reply = async {
-            let (mut sending, mut receiving) = connection.open_bi().await?;
-            frame::write(&mut sending, prefix, request).await;
-            frame::read(&mut receiving, max_reply).await
-        };
-        let reply = timeout_at(deadline, reply).await.unwrap_or_else(|_| {
-            // A silent connection has backed off its resends, and would be slow to notice the peer's return.
-            if connection.stats().udp_rx.datagrams == heard && sent.elapsed() > 3 * connection.rtt() + ACKNOWLEDGEMENT {
-                self.0.dialler.forget(peer, &connection);
+        let (deadline, mut is_first_try) = (Instant::now() + timeout, true);
+        loop {
+            let link = timeout_at(deadline, self.0.dialler.link(peer)).await.map_err(|_| Error::TimedOut)??;
+            let (connection, sent, heard) = (&link.connection, Instant::now(), link.heard());
+            let _waiting = (held_for < LONG_HOLD).then(|| link.wait());
+            let reply = async {
+                let (mut sending, mut receiving) = connection.open_bi().await?;
+                frame::write(&mut sending, prefix, request.clone()).await;
+                frame::read(&mut receiving, max_reply).await
+            };
+            let error = match timeout_at(deadline, reply).await.unwrap_or(Err(Error::TimedOut)) {
+                Ok(reply) => return Ok((reply, Line(connection.clone()))),
+                Err(error) => error,
+            };
+            let (news, is_late) = (link.heard() - heard, sent.elapsed() > 3 * connection.rtt() + ACKNOWLEDGEMENT);
+            match connection.close_reason() {
+                // The peer restarted while the connection was idle, and its reset is the first word since this call left.
+                Some(ConnectionError::Reset) if news <= 1 && !is_late && std::mem::take(&mut is_first_try) => continue,
+                Some(_) if link.has_fallen_silent() => return Err(ConnectionError::TimedOut.into()),
+                // A silent connection has backed off its resends, and would be slow to notice the peer's return.
+                None if error == Error::TimedOut && news == 0 && is_late => self.0.dialler.forget(peer, &link),
+                _ => {}
             }
-            Err(Error::TimedOut)
-        });
-        Ok((reply?, Line(connection)))
+            return Err(error);
+        }
     }
 
     /// Ends every connection and drops every handler, for all clones.

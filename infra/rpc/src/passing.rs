@@ -8,6 +8,7 @@ use std::time::Duration;
 use alibi_base::{Peer, PublicKey};
 
 use crate::frame::Tag;
+use crate::node::Awaited;
 use crate::{Error, Node};
 
 pub(crate) const PASS_ON: Tag = *b"pass on ";
@@ -34,6 +35,7 @@ impl Fellows {
     ) -> Result<Vec<u8>, Error> {
         let peer = (self.find)(&to).ok_or(Error::NotReady)?;
         let prefix = [&PASSED_ON[..], &caller.0, &tag].concat();
-        Ok(self.node.exchange(peer, &prefix, request, max_reply, PATIENCE).await?.0)
+        let awaited = Awaited { max_reply, timeout: PATIENCE, held_for: Duration::ZERO };
+        Ok(self.node.exchange(peer, &prefix, request.into(), awaited).await?.0)
     }
 }

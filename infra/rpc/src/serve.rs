@@ -192,7 +192,7 @@ async fn serve_call(routes: Arc<Routes>, caller: PublicKey, request: RecvStream,
         _ = reply.stopped() => return,
     };
     match answer {
-        Ok(message) => frame::write(&mut reply, &[], message).await,
+        Ok(message) => frame::write(&mut reply, &[], message.into()).await,
         Err(refusal) => {
             tracing::debug!(%refusal, "refused a call");
             let _ = reply.reset(frame::code(&refusal));

@@ -13,9 +13,8 @@ use quinn_proto::RandomConnectionIdGenerator;
 
 use crate::timers::QuicRuntime;
 
-/// A connection that hears nothing for this long ends, and its calls fail, long polls included.
-const SILENCE: Duration = Duration::from_secs(4);
-const KEEP_ALIVE: Duration = Duration::from_secs(1);
+/// A server forgets a caller that has sent nothing for this long. A caller [gives up](crate::link) sooner.
+const SILENCE: Duration = Duration::from_secs(15);
 /// Sets how soon a lost first packet is resent. Guessing low only costs a duplicate.
 const INITIAL_RTT: Duration = Duration::from_millis(60);
 const INITIAL_WINDOW: u64 = 128 << 10;
@@ -25,7 +24,7 @@ pub(crate) const CALLS_PER_CONNECTION: u32 = 1024;
 const CALL_WINDOW: u32 = 2 << 20;
 const REQUESTS_WINDOW: u32 = 8 << 20;
 /// Replies come only when asked for, and a replica that copies from afar asks for many at once.
-const REPLIES_WINDOW: u32 = 32 << 20;
+pub(crate) const REPLIES_WINDOW: u32 = 32 << 20;
 /// More than the largest batch, so that a short call never waits for room behind one.
 const SEND_BUFFER: u64 = 32 << 20;
 const CONNECTION_ID_BYTES: usize = 8;
@@ -39,7 +38,6 @@ pub(crate) fn settings(is_caller: bool, calls: u32) -> Arc<TransportConfig> {
     let mut config = TransportConfig::default();
     config
         .max_idle_timeout(SILENCE.try_into().ok())
-        .keep_alive_interval(is_caller.then_some(KEEP_ALIVE))
         .initial_rtt(INITIAL_RTT)
         .congestion_controller_factory(Arc::new(congestion))
         .max_concurrent_bidi_streams(calls.into())

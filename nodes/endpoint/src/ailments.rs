@@ -58,13 +58,17 @@ impl Ailments {
         self.service_failed.notify_one();
     }
 
+    pub fn doubt_reach(&self) {
+        self.call_is_slow.notify_one();
+    }
+
     /// Awaits a call to the log or the witnesses, and takes a slow one for a sign of trouble.
     pub async fn watching<T>(&self, call: impl Future<Output = T>) -> T {
         let mut call = std::pin::pin!(call);
         match timeout(alibi_log::SHARD_SILENCE, &mut call).await {
             Ok(outcome) => outcome,
             Err(_) => {
-                self.call_is_slow.notify_one();
+                self.doubt_reach();
                 call.await
             }
         }

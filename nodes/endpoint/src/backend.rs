@@ -1,7 +1,6 @@
 //! What an endpoint's threads share: its links to the rest of the cooperative.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_directory::Follower;
@@ -96,12 +95,7 @@ impl Backend {
                 is_down.then(|| self.ailments.doubt_inboxes());
                 Down::InboxTried { is_down }
             }
-            Question::Save { context, run, patience } => {
-                let (id, began) = (run.id(), Instant::now());
-                let saved = self.ailments.watching(self.log.submit_with(patience, context, run)).await;
-                self.saving_time.record(began.elapsed());
-                saved.map_or_else(|why| Down::NotSaved(id, why), Down::Saved)
-            }
+            Question::Save { .. } => unreachable!("a worker hands runs in by itself"),
         })
     }
 

@@ -24,6 +24,7 @@ mod peers;
 mod porch;
 mod reach;
 mod reception;
+mod saves;
 mod services;
 mod shares;
 mod stored;

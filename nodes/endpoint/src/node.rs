@@ -46,8 +46,10 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         capacity: u32::MAX,
         endorsement: Endorsement::new(&identity, &identity.public()),
     };
-    let runtime =
-        Builder::new_multi_thread().worker_threads(threads.div_ceil(WORKERS_FOR_EACH_CALLER)).enable_all().build()?;
+    let runtime = match threads.div_ceil(WORKERS_FOR_EACH_CALLER) {
+        1 => Builder::new_current_thread().enable_all().build(),
+        callers => Builder::new_multi_thread().worker_threads(callers).enable_all().build(),
+    }?;
     let ended = runtime.block_on(async {
         let node = Node::caller(&identity, config.listen)?;
         let directory = Follower::of_surveyor(&node, &network, home)?;

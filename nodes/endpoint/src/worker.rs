@@ -11,12 +11,14 @@ use alibi_base::{PublicKey, Stamp};
 use alibi_directory::Update;
 use alibi_directory::calls::Enrolment;
 use alibi_directory::desk::GetMasthead;
+use alibi_log::{SHARD_SILENCE, Submission, Submitter};
 use alibi_net::clock;
 use alibi_net::udp::{Arrivals, Inbox, Lane, Outbox, Socket};
 use alibi_onion::endpoint::Handle;
 use alibi_onion::{Incoming, NodeKeys, Outgoing};
 use alibi_protocol::service::{Failure, Reply, Request, ServiceList};
 use alibi_protocol::{Dismissal, Down};
+use alibi_records::receipts::{self, NotSaved, Run, RunId, Saved};
 use alibi_records::roster::Role;
 use alibi_stream::Bell;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -29,8 +31,9 @@ use crate::errands::Errands;
 use crate::framed::Framed;
 use crate::newsroom::masthead;
 use crate::porch::{Held, Porch};
+use crate::saves::{Asked, Saves};
 use crate::services::Services;
-use crate::{Asker, Errand, Reception, Waiting};
+use crate::{Asker, Errand, Question, Reception, Waiting};
 
 /// How long a thread other than the first sleeps on, once a whole tick has brought it nothing.
 const DOZE: Duration = Duration::from_secs(3);
@@ -47,6 +50,8 @@ enum Done {
     Directory { updates: broadcast::Receiver<Update>, roster_changed: bool },
 }
 
+type Outcomes = Vec<(RunId, Result<Saved, NotSaved>)>;
+
 struct Worker {
     backend: Arc<Backend>,
     ailments: Arc<Ailments>,
@@ -61,6 +66,10 @@ struct Worker {
     longest_wait: Option<Duration>,
     outbox: Outbox,
     errands: Errands<Done>,
+    saves: Saves<Waiting>,
+    /// What the log has made of those.
+    outcomes: mpsc::UnboundedReceiver<Outcomes>,
+    back: mpsc::UnboundedSender<Outcomes>,
     /// Streams that have something to fetch, each with its circuit.
     rung: mpsc::UnboundedReceiver<(Handle, u64)>,
     bells: mpsc::UnboundedSender<(Handle, u64)>,
@@ -78,7 +87,7 @@ pub fn run(
     let (socket, thread) = (lane.socket(), lane.index());
     let is_first = thread == 0;
     let framed = services.iter().filter(|(_, service)| service.protocol == Protocol::Framed);
-    let (bells, rung) = mpsc::unbounded_channel();
+    let ((bells, rung), (back, outcomes)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let mut worker = Worker {
         services: Rc::new(Services::new(services, backend.streams.clone(), backend.stored.clone())),
         framed: framed.map(|(name, service)| (name.clone(), Framed::new(service.address.clone()))).collect(),
@@ -93,6 +102,9 @@ pub fn run(
         longest_wait: None,
         outbox: Outbox::default(),
         errands: Errands::new(lane.bell().clone()),
+        saves: Saves::default(),
+        outcomes,
+        back,
         rung,
         bells,
     };
@@ -115,10 +127,12 @@ pub fn run(
         let is_tick = now >= next_tick;
         if is_tick {
             next_tick = now + TICK;
+            worker.saves.any_takes(SHARD_SILENCE, now).then(|| worker.ailments.doubt_reach());
             let is_ailing = worker.ailments.any();
             worker.circuits.ail(is_ailing, now);
             (is_first && is_ailing).then(|| lane.ring_others());
-            let has_duties = is_first || is_ailing || worker.framed.values().any(Framed::awaits_replies);
+            let awaits = worker.saves.count() > 0 || worker.framed.values().any(Framed::awaits_replies);
+            let has_duties = is_first || is_ailing || awaits;
             dozes = !std::mem::take(&mut is_stirred) && !has_duties;
             is_first.then(|| worker.register());
         }
@@ -207,6 +221,9 @@ impl Worker {
         while let Some(errand) = self.circuits.next_errand(now, &self.backend.directory) {
             match errand {
                 Errand::Serve { asker, client, request } => self.serve(asker, client, request, now),
+                Errand::Ask(Question::Save { context, run, patience }, waiting) => {
+                    self.save(context, run, patience, waiting, now);
+                }
                 Errand::Ask(question, waiting) => {
                     let backend = self.backend.clone();
                     self.errands.start(async move { Done::Control(waiting, backend.answer(question).await) });
@@ -239,11 +256,33 @@ impl Worker {
                 }
             }
         }
+        while let Poll::Ready(Some(outcomes)) = self.outcomes.poll_recv(&mut Context::from_waker(&self.errands.waker)) {
+            outcomes.into_iter().for_each(|(run, outcome)| self.settle(run, outcome, now));
+        }
         while let Poll::Ready(Some((circuit, stream))) =
             self.rung.poll_recv(&mut Context::from_waker(&self.errands.waker))
         {
             self.circuits.tell(circuit, &Down::Bell { stream }, now);
         }
+    }
+
+    fn save(&mut self, context: Arc<receipts::Context>, run: Run, patience: Duration, waiting: Waiting, now: Stamp) {
+        let id = run.id();
+        match self.saves.ask(id, waiting, now, Submitter::leisure(&run, patience)) {
+            Asked::New => {
+                let submission = Submission { id, context, run, back: self.back.clone() };
+                self.backend.log.hand_in(submission, patience).unwrap_or_else(|why| self.settle(id, Err(why), now));
+            }
+            Asked::Joined => {}
+            Asked::Saved(waiting, saved) => self.circuits.answer(waiting, &Down::Saved(saved)),
+        }
+    }
+
+    fn settle(&mut self, run: RunId, outcome: Result<Saved, NotSaved>, now: Stamp) {
+        let Some((took, askers)) = self.saves.settle(run, &outcome, now) else { return };
+        self.backend.saving_time.record(took);
+        let answer = outcome.map_or_else(|why| Down::NotSaved(run, why), Down::Saved);
+        askers.for_each(|waiting| self.circuits.answer(waiting, &answer));
     }
 
     fn transmit(&mut self, socket: &Socket) {
@@ -286,7 +325,7 @@ impl Worker {
 
     fn publish_metrics(&mut self, thread: usize) {
         let mut tally = self.circuits.take_tally();
-        (tally.longest_wait, tally.errands) = (self.longest_wait.take(), self.errands.count());
+        (tally.longest_wait, tally.errands) = (self.longest_wait.take(), self.errands.count() + self.saves.count());
         tally.publish(thread);
         self.backend.failed_setups.lock().add(clock::now(), tally.setups.failures());
         self.porch.favoured = self.backend.failed_setups.lock().relays.clone();

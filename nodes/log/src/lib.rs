@@ -51,4 +51,4 @@ pub use salvaging::{Remains, Salvaged};
 pub use shards::{Pinned, Shards, is_archived};
 pub use status::{Status, Totals};
 pub use store::{Snapshots, TILE_LEAVES, with_eve};
-pub use submitter::{SHARD_SILENCE, Submitter};
+pub use submitter::{SHARD_SILENCE, Submission, Submitter};

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::bookmarks::Bookmarks;
-use super::{TRIAL_PAUSE, Waiting};
+use super::{Submission, TRIAL_PAUSE, Waiting};
 use crate::calls::{Open, Submit, Trial};
 use crate::intake::IDLE_CIRCUIT;
 
@@ -150,7 +150,8 @@ impl Line {
         self.sent.enter_period(self.opened.elapsed().div_duration_f32(IDLE_CIRCUIT) as u32);
         let (mut call, mut attached) = (Submit::default(), HashSet::default());
         // One oversized context would have the whole batch refused.
-        let mut add = |Waiting { context, credential, run, .. }: &Waiting| {
+        let mut add = |Waiting { taken, credential }: &Waiting| {
+            let Submission { context, run, .. } = &taken.submission;
             if self.sent.get(&run.context).is_none() && !attached.contains(&run.context) {
                 if !context.fits() || context.hash() != run.context {
                     return Err(NotSaved::Malformed);
@@ -234,10 +235,10 @@ impl Line {
         outcomes: Vec<Result<Saved, NotSaved>>,
     ) -> Vec<Result<Saved, NotSaved>> {
         let mut lagging = batch.iter().zip(&outcomes).filter(|(_, outcome)| matches!(outcome, Err(NotSaved::Lagging)));
-        let Some((waiting, _)) = lagging.find(|(waiting, _)| waiting.since.elapsed() >= SHARD_SILENCE) else {
+        let Some((waiting, _)) = lagging.find(|(waiting, _)| waiting.taken.since.elapsed() >= SHARD_SILENCE) else {
             return outcomes;
         };
-        *self.last_refused.lock() = Some(waiting.context.session.client);
+        *self.last_refused.lock() = Some(waiting.taken.submission.context.session.client);
         if self.put_on_trial() {
             tracing::warn!(self.shard, "a log shard lags the directory; its runs go to another, if there is one");
         }

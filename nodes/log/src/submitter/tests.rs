@@ -168,7 +168,7 @@ async fn an_endpoint_learns_of_new_witnesses_from_the_log() {
     let ((_directory, submitter), context) = (start(client.public(), &shards, None).await, context(client.public()));
     let opening = Run::open(&client, context.hash(), 0);
     submitter.submit(context.into(), opening).await.unwrap();
-    assert_eq!(submitter.lines.witnesses.set().founded, Some(7));
+    assert_eq!(submitter.0.lines.witnesses.set().founded, Some(7));
 }
 
 #[tokio::test(start_paused = true)]
