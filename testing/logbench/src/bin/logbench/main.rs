@@ -1,5 +1,6 @@
 //! Measures one shard of the receipt log, and etcd beside it: three replicas each, on loopback, with fsync.
 
+mod crowd;
 mod drive;
 mod etcd;
 mod large;
@@ -45,6 +46,9 @@ struct Settings {
     repeats: u64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Instead, measure two shards, the directory and the witnesses among `peak`'s hundred endpoints
+    #[arg(long)]
+    crowd: bool,
     /// Instead, grow one replica to each of these numbers of receipts, and time the audit of one story there
     #[arg(long, value_delimiter = ',', value_name = "RECEIPTS")]
     grow_to: Option<Vec<usize>>,
@@ -75,6 +79,9 @@ const LONE_WRITES: usize = 1000;
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let settings = Settings::parse();
+    if settings.crowd {
+        return crowd::measure(&settings).await;
+    }
     if let Some(sizes) = &settings.grow_to {
         return large::measure(&settings, sizes).await;
     }

@@ -14,6 +14,7 @@ use alibi_records::roster::{Member, Role};
 use alibi_records::snapshot::{Entry, SnapshotId};
 use alibi_world::{Options, World};
 use anyhow::{Context, ensure};
+use futures_util::future::try_join_all;
 use tokio::task::JoinSet;
 
 use crate::Settings;
@@ -21,16 +22,30 @@ use crate::workload::{Listed, point};
 
 const STORES: [&str; 2] = ["first", "second"];
 const SNAPSHOTS: usize = 8;
+/// So many anchors are added side by side.
+const AT_ONCE: usize = 16;
 
 pub struct Shard {
     _s3: Option<Process>,
     pub rig: Rig,
     pub world: World,
     /// The endpoints, and then the landmarks.
+    pub keys: Vec<Identity>,
     anchors: Vec<Entry>,
     snapshots: Vec<SnapshotId>,
     /// One for each endpoint.
     submitters: Vec<Submitter>,
+    shards: Vec<u16>,
+}
+
+/// The network to start.
+pub struct Plan {
+    pub world: &'static str,
+    pub seed: u64,
+    pub directories: usize,
+    pub shards: u16,
+    /// Of each shard.
+    pub replicas: usize,
 }
 
 /// Asks again, as an outbox does, while the directory has yet to give a credential or a snapshot.
@@ -45,9 +60,16 @@ async fn past_lag<T, F: Future<Output = Result<T, NotSaved>>>(ask: impl Fn() -> 
 
 impl Shard {
     pub async fn start(settings: &Settings, seed: u64, replicas: usize) -> anyhow::Result<Self> {
-        let world = alibi_world::generate("fenwater", &Options { seed, ..Options::default() })?;
+        Self::of(settings, Plan { world: "fenwater", seed, directories: 1, shards: 1, replicas }).await
+    }
+
+    pub async fn of(settings: &Settings, Plan { world, seed, directories, shards, replicas }: Plan) -> anyhow::Result<Self> {
+        let world = alibi_world::generate(world, &Options { seed, ..Options::default() })?;
         let (program, folder) = (settings.alibi.canonicalize().context("--alibi")?, settings.folder.canonicalize()?);
-        let mut rig = Rig::with_replicas(&program, &folder, 1, replicas, settings.listen).await?;
+        let mut rig = Rig::with_replicas(&program, &folder, directories, replicas, settings.listen).await?;
+        for shard in 1..shards {
+            rig.add_shard(shard).await?;
+        }
         let (s3, bucket) = settings.weed.as_deref().map(|weed| rig.start_s3(weed)).transpose()?.unzip();
         if let Some(disk_gb) = settings.disk_gb {
             let folders = format!("folders = {:?}", STORES.map(|name| rig.path().join(name)));
@@ -56,7 +78,8 @@ impl Shard {
         }
         let named = world.endpoints.iter().map(|endpoint| (Some(endpoint.name.as_str()), point(endpoint.place)));
         let places: Vec<_> = named.chain(world.landmarks().map(|landmark| (None, point(landmark.place)))).collect();
-        let (keys, anchors): (Vec<_>, Vec<_>) = rig.add_anchors(&places).await?.into_iter().unzip();
+        let added = try_join_all(places.chunks(places.len().div_ceil(AT_ONCE)).map(|some| rig.add_anchors(some))).await?;
+        let (keys, anchors): (Vec<_>, Vec<_>) = added.into_iter().flatten().unzip();
         let mut snapshots = Vec::new();
         while snapshots.len() < SNAPSHOTS {
             snapshots.extend(rig.directory.view().snapshot());
@@ -69,12 +92,12 @@ impl Shard {
         for key in &keys[..world.endpoints.len()] {
             submitters.push(rig.submitter(key).await?);
         }
-        Ok(Self { _s3: s3, rig, world, anchors, snapshots, submitters })
+        Ok(Self { _s3: s3, rig, world, keys, anchors, snapshots, submitters, shards: (0..shards).collect() })
     }
 
     pub fn listed(&self) -> Listed<'_> {
         let (endpoints, landmarks) = self.anchors.split_at(self.submitters.len());
-        Listed { endpoints, landmarks, snapshots: &self.snapshots }
+        Listed { endpoints, landmarks, snapshots: &self.snapshots, shards: &self.shards }
     }
 
     /// Enrols the clients that signed these runs.
@@ -95,13 +118,18 @@ impl Shard {
     }
 
     /// A run's number of receipts, and the write that saves it through its endpoint and checks its verdicts.
-    pub fn write(
+    pub fn write(&self, run: (usize, Signed)) -> (usize, impl Future<Output = anyhow::Result<()>> + use<>) {
+        self.write_with(Duration::ZERO, run)
+    }
+
+    pub fn write_with(
         &self,
+        patience: Duration,
         (endpoint, signed): (usize, Signed),
     ) -> (usize, impl Future<Output = anyhow::Result<()>> + use<>) {
         let (Signed { context, run, verdicts }, submitter) = (signed, self.submitters[endpoint].clone());
         (verdicts.len(), async move {
-            let saved = past_lag(|| submitter.submit(context.clone(), run.clone())).await?;
+            let saved = past_lag(|| submitter.submit_with(patience, context.clone(), run.clone())).await?;
             ensure!(saved.verdicts() == verdicts, "expected {verdicts:?}, and the log said {:?}", saved.verdicts());
             Ok(())
         })

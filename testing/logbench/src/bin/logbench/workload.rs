@@ -1,5 +1,6 @@
 //! The runs that `fenwater`'s clients would sign: their places, policies, endpoints and uneven rates.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::str::FromStr;
 
@@ -59,19 +60,26 @@ pub struct Listed<'a> {
     pub endpoints: &'a [Entry],
     pub landmarks: &'a [Entry],
     pub snapshots: &'a [SnapshotId],
+    pub shards: &'a [u16],
+}
+
+fn client_of(world: &World, number: usize) -> (Identity, StdRng) {
+    let mut rng = StdRng::seed_from_u64(world.settings.seed << 32 | number as u64);
+    (Identity::from_seed(rng.random()), rng)
+}
+
+/// Of those who sign the [`runs`].
+pub fn identities(world: &World) -> HashMap<PublicKey, Identity> {
+    (0..world.clients.len()).map(|number| client_of(world, number).0).map(|it| (it.public(), it)).collect()
 }
 
 /// About that many receipts, as runs in the order of their times, each with its endpoint's number.
 pub fn runs(world: &World, listed: &Listed, mix: Mix, receipts: usize) -> Vec<(usize, Signed)> {
-    let rng = |salt: usize| StdRng::seed_from_u64(world.settings.seed << 32 | salt as u64);
     let volunteers: Vec<Hop> = (0..world.relays.len()).map(|_| Hop::Volunteer(PublicKey(rand::random()))).collect();
     let start = |(number, client)| {
-        let mut rng = rng(number);
-        Some((
-            reporter(client, listed, &format!("story-{}", rng.random_range(0..200)), &volunteers, &mut rng)?,
-            client,
-            rng,
-        ))
+        let (identity, mut rng) = client_of(world, number);
+        let story = format!("story-{}", rng.random_range(0..200));
+        Some((reporter((client, identity), listed, &story, &volunteers, &mut rng)?, client, rng))
     };
     let reporters: Vec<_> = world.clients.par_iter().enumerate().filter_map(start).collect();
     let seconds = receipts as f64 / reporters.iter().map(|(_, client, _)| client.per_minute / 60.0).sum::<f64>();
@@ -106,7 +114,7 @@ pub fn story(world: &World, listed: &Listed, label: &str, receipts: usize) -> Ve
     let mut rng = StdRng::from_os_rng();
     let volunteers: Vec<Hop> = (0..100).map(|_| Hop::Volunteer(PublicKey(rng.random()))).collect();
     let start =
-        |client: &Client| Some((client.endpoint.unwrap_or(0), reporter(client, listed, label, &volunteers, &mut rng)?));
+        |client: &Client| Some((client.endpoint.unwrap_or(0), reporter((client, Identity::generate()), listed, label, &volunteers, &mut rng)?));
     let mut reporters: Vec<_> = world.clients.iter().filter_map(start).take(STORY_REPORTERS).collect();
     let sign = |number: usize| {
         let (endpoint, reporter) = &mut reporters[number % STORY_REPORTERS];
@@ -119,9 +127,8 @@ pub fn story(world: &World, listed: &Listed, label: &str, receipts: usize) -> Ve
 }
 
 /// A client on a circuit that can prove, with a landmark if it needs one. `None` if it would be refused.
-fn reporter(client: &Client, listed: &Listed, story: &str, volunteers: &[Hop], rng: &mut StdRng) -> Option<Reporter> {
-    let identity = Identity::from_seed(rng.random());
-    let session = Session::start(identity.public(), rng.random(), &[0], Some(story.into()));
+fn reporter((client, identity): (&Client, Identity), listed: &Listed, story: &str, volunteers: &[Hop], rng: &mut StdRng) -> Option<Reporter> {
+    let session = Session::start(identity.public(), rng.random(), listed.shards, Some(story.into()));
     let never = client.policy.never.iter().filter_map(|country| country.to_string().parse().ok());
     let policy = Policy::new(never, client.policy.never_twice);
     let [entry, middle, exit] = volunteers.choose_multiple_array(rng)?;
