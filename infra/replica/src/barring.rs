@@ -13,11 +13,11 @@ use std::time::{Duration, Instant};
 
 use alibi_base::{Peer, PublicKey};
 use alibi_records::witness::Held;
-use alibi_rpc::Call;
+use alibi_rpc::{Call, next_beat};
 use futures_util::future::join_all;
 use openraft::async_runtime::watch::WatchReceiver;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::changing::{Change, Edit};
 use crate::member::Member;
@@ -27,7 +27,7 @@ use crate::{Unavailable, raft};
 
 /// The fewest voters of which one is barred unasked. One more disk may then be lost.
 const FEWEST_VOTERS: usize = 5;
-const LOOK_EVERY: Duration = Duration::from_millis(250);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 const BAR_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The operator's word that these replicas are gone for good. The reply names all that are barred by then.
@@ -50,7 +50,7 @@ impl Member {
     pub async fn bar_the_silent(&self) {
         let mut silent_since = BTreeMap::<Peer, Instant>::new();
         loop {
-            sleep(LOOK_EVERY).await;
+            next_beat(LOOK_EVERY).await;
             let is_waiting = self.raft().is_err() || !self.may_stand() && !self.status().has_quorum;
             let Some(held) = self.held().filter(|_| is_waiting) else {
                 silent_since.clear();
@@ -154,7 +154,7 @@ impl Member {
     /// As leader.
     pub async fn remove_the_barred(self: &Arc<Self>) {
         loop {
-            sleep(LOOK_EVERY).await;
+            next_beat(LOOK_EVERY).await;
             let (Some(epoch), Ok(_), members) = (self.roll.epoch(), self.own_term(), self.state.members()) else {
                 continue;
             };

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use alibi_base::Peer;
+use alibi_rpc::next_beat;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
@@ -31,7 +32,7 @@ impl Member {
     pub async fn hand_over_when_unfit(&self, raft: &Raft) {
         let mut full_looks = 0;
         loop {
-            sleep(LOOK_EVERY).await;
+            next_beat(LOOK_EVERY).await;
             full_looks = if self.disk.is_nearly_full() { LOOKS_AT_A_FULL_DISK.min(full_looks + 1) } else { 0 };
             if self.leads(raft)
                 && !(1..LOOKS_AT_A_FULL_DISK).contains(&full_looks)
@@ -51,7 +52,7 @@ impl Member {
     pub async fn hand_over_when_unreachable(&self, raft: &Raft) {
         let mut misses = 0;
         loop {
-            sleep(REACH_EVERY).await;
+            next_beat(REACH_EVERY).await;
             let (Some(own), true) = (self.roll.member(&self.roll.own), self.leads(raft)) else {
                 misses = 0;
                 continue;

@@ -59,6 +59,7 @@ pub use options::{Options, Tuning};
 pub use phase::Phase;
 pub use process::runtime;
 pub use replica::Replica;
+pub use round_queue::gathering;
 pub use source::{Doubt, Source};
 pub use status::Status;
 pub use store::cipher::Holders;

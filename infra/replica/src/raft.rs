@@ -64,6 +64,8 @@ pub(crate) fn config() -> Config {
         // round trips: a handshake, and the call. A follower stands after the leader's lease (the longest timeout) plus a
         // drawn timeout: 1.15 to 1.4 s of silence.
         heartbeat_interval: 100,
+        // An answer to entries says all that one to a heartbeat would.
+        heartbeat_min_interval: Some(60),
         election_timeout_min: 450,
         election_timeout_max: 700,
         // A replica that comes back, or was merely slow, cannot depose a leader that the others still hear.

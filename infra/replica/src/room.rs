@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use alibi_rpc::next_beat;
+use tokio::time::Instant;
 
 use crate::member::Member;
 use crate::state::Raft;
@@ -23,7 +24,7 @@ impl Member {
             let with_room = answers.values().filter(|(has_room, _)| *has_room).count();
             let is_short = with_room < answers.len() && 2 * (1 + with_room) <= voters;
             self.fitness.followers_lack_room.store(is_short, Relaxed);
-            sleep(ASK_EVERY).await;
+            next_beat(ASK_EVERY).await;
         }
     }
 }

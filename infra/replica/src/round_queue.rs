@@ -1,6 +1,7 @@
 //! What waits for the next [round](crate::rounds) of the witnesses.
 
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use alibi_base::Peer;
 use alibi_records::witness::{EntryId, Register};
@@ -11,6 +12,13 @@ use tokio::time::Instant;
 use crate::Unavailable;
 
 type Waiter = oneshot::Sender<Result<(), Unavailable>>;
+
+/// How long callers gather for the next round, or the next read, after one that so many have shared.
+///
+/// A lone caller never waits. A crowd costs the replicas and the witnesses about 16 a second, however large it is.
+pub fn gathering(callers: usize) -> Duration {
+    Duration::from_millis(20) * callers.saturating_sub(1).min(3) as u32
+}
 
 pub(crate) struct Rounds {
     pub waiting: Mutex<Vec<Waiter>>,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_records::witness::{EntryId, Register};
-use alibi_rpc::Call;
+use alibi_rpc::{Call, next_beat};
 use alibi_witness::{MAX_HEAD, Proposal};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -17,12 +17,12 @@ use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::epoch::Within;
 use crate::member::Member;
 use crate::state::AnyMachine;
-use crate::{Epoch, Unavailable, raft};
+use crate::{Epoch, Unavailable, gathering, raft};
 
 const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
 /// So many may be under way, so that a caller seldom waits for another's round before its own.
@@ -62,13 +62,20 @@ impl Member {
     }
 
     pub async fn make_rounds(self: &Arc<Self>) {
-        let mut under_way = FuturesUnordered::new();
+        let (mut under_way, mut due) = (FuturesUnordered::new(), Instant::now());
         loop {
+            let wanted = async move {
+                if Instant::now() < due {
+                    sleep_until(due).await;
+                }
+                self.rounds.wanted.notified().await;
+            };
             tokio::select! {
-                () = self.rounds.wanted.notified(), if under_way.len() < ROUNDS_AT_ONCE => {}
+                () = wanted, if under_way.len() < ROUNDS_AT_ONCE => {}
                 Some(()) = under_way.next() => continue,
             }
             let waiting = std::mem::take(&mut *self.rounds.waiting.lock());
+            due = Instant::now() + gathering(waiting.len());
             under_way.extend((!waiting.is_empty()).then_some(async move {
                 let outcome = self.by_leader_or(self.round(), self.is_registered()).await;
                 waiting.into_iter().for_each(|waiter| drop(waiter.send(outcome.clone())));
@@ -80,7 +87,7 @@ impl Member {
     pub async fn witness_unasked(self: &Arc<Self>) {
         let (mut failed, mut last_round) = (false, Instant::now());
         loop {
-            sleep(UNASKED_EVERY).await;
+            next_beat(UNASKED_EVERY).await;
             if self.is_caught_up() {
                 self.rounds.caught_up.get_or_init(Instant::now);
             }

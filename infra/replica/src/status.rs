@@ -101,7 +101,7 @@ impl Member {
             }
             let group = self.register.group().to_string();
             metrics::gauge!("alibi_replica_voters", "group" => group).set(status.voters.len() as f64);
-            tokio::time::sleep(RECENTLY).await;
+            alibi_rpc::next_beat(RECENTLY).await;
         }
     }
 

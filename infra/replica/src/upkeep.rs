@@ -6,6 +6,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use alibi_rpc::next_beat;
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use openraft::async_runtime::watch::WatchReceiver;
 use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
@@ -41,13 +45,14 @@ impl Member {
             self.recall();
             self.roll.set_phase(Phase::Failed(error.to_string()));
         };
-        tokio::join!(
-            take_part,
-            self.watch_register(),
-            self.make_rounds(),
-            self.bar_the_silent(),
-            self.publish_metrics()
-        );
+        side_by_side([
+            take_part.boxed(),
+            self.watch_register().boxed(),
+            self.make_rounds().boxed(),
+            self.bar_the_silent().boxed(),
+            self.publish_metrics().boxed(),
+        ])
+        .await;
     }
 
     async fn take_part(self: &Arc<Self>) -> io::Result<Infallible> {
@@ -55,23 +60,21 @@ impl Member {
         loop {
             let mut recalled = self.recalled.subscribe();
             let raft = &self.start_raft(epoch).await?;
-            let work = async {
-                tokio::join!(
-                    self.publish_leadership(raft, epoch),
-                    self.tick(raft),
-                    self.measure_disk(),
-                    self.watch_room(raft),
-                    self.catch_up(),
-                    self.hand_over_when_unfit(raft),
-                    self.hand_over_when_unreachable(raft),
-                    self.hand_over_when_slow(raft),
-                    self.witness_unasked(),
-                    self.keep_pulse(raft),
-                    self.remove_the_barred(),
-                    self.ask_when_lonely(epoch),
-                    self.scrub(),
-                )
-            };
+            let work = side_by_side([
+                self.publish_leadership(raft, epoch).boxed(),
+                self.tick(raft).boxed(),
+                self.measure_disk().boxed(),
+                self.watch_room(raft).boxed(),
+                self.catch_up().boxed(),
+                self.hand_over_when_unfit(raft).boxed(),
+                self.hand_over_when_unreachable(raft).boxed(),
+                self.hand_over_when_slow(raft).boxed(),
+                self.witness_unasked().boxed(),
+                self.keep_pulse(raft).boxed(),
+                self.remove_the_barred().boxed(),
+                self.ask_when_lonely(epoch).boxed(),
+                self.scrub().boxed(),
+            ]);
             let later_save = tokio::select! {
                 _ = work => None,
                 _ = recalled.changed() => None,
@@ -118,7 +121,7 @@ impl Member {
         loop {
             let disk = self.disk.clone();
             let _ = tokio::task::spawn_blocking(move || disk.measure()).await;
-            sleep(TICK).await;
+            next_beat(TICK).await;
         }
     }
 
@@ -153,7 +156,7 @@ impl Member {
                     let _ = raft.trigger().purge_log(index).await;
                 }
             }
-            sleep(TICK).await;
+            next_beat(TICK).await;
         }
     }
 
@@ -171,7 +174,7 @@ impl Member {
 
     async fn ask_when_lonely(&self, epoch: Epoch) {
         loop {
-            sleep(LONELY / 2).await;
+            next_beat(LONELY / 2).await;
             if !self.may_stand()
                 && self.heard.lock().elapsed() > LONELY
                 && let Ok(survey) = timeout(LONELY, self.survey()).await
@@ -215,16 +218,15 @@ impl Member {
     }
 }
 
+/// Runs chores in one task. Each wakes no other.
+async fn side_by_side<const N: usize>(chores: [BoxFuture<'_, ()>; N]) {
+    FuturesUnordered::from_iter(chores).collect().await
+}
+
 /// Returns once Raft has stopped by itself, for a panic or an error of storage.
 async fn fatal_error(raft: &Raft) -> String {
-    let mut metrics = raft.metrics();
-    loop {
-        if let Err(fatal) = &metrics.borrow_watched().running_state {
-            return fatal.to_string();
-        }
-        if metrics.changed().await.is_err() {
-            // A panic leaves no word in the metrics, but any call then gives it.
-            return raft.is_initialized().await.map_or_else(|fatal| fatal.to_string(), |_| "it gives no reason".into());
-        }
-    }
+    let mut metrics = raft.server_metrics();
+    while metrics.changed().await.is_ok() {}
+    // Any call then gives the reason.
+    raft.is_initialized().await.map_or_else(|fatal| fatal.to_string(), |_| "it gives no reason".into())
 }

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use alibi_base::files;
 use alibi_records::witness::{Answer, Reading, Register};
+use alibi_rpc::next_beat;
 use openraft::LogIdOptionExt;
-use tokio::time::sleep;
 
 use crate::member::Member;
 use crate::raft;
@@ -45,9 +45,9 @@ impl Member {
                     self.roll.see(None);
                 }
             }
-            sleep(ASK_AGAIN).await;
-            while self.is_caught_up() && asked.elapsed() < READ_EVERY {
-                sleep(ASK_AGAIN).await;
+            next_beat(ASK_AGAIN).await;
+            while self.is_caught_up() && asked.elapsed() + ASK_AGAIN / 2 < READ_EVERY {
+                next_beat(ASK_AGAIN).await;
             }
         }
     }

@@ -411,6 +411,7 @@ impl Following {
                 snapshots.pop_front();
             }
             snapshots.push_back((head, view.anchors.clone()));
+            self.memory.anchors.store(view.anchors.entries().count() as u32, Ordering::Relaxed);
             self.memory.snapshot.send_replace(Some(head));
         }
         drop(self.updates.send(update));

@@ -4,10 +4,10 @@
 //! replica thus asks the quorum about once a second, however many nodes follow it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use alibi_replica::{Group, GroupError, Replica, Unavailable};
+use alibi_replica::{Group, GroupError, Replica, Unavailable, gathering};
 use tokio::sync::Mutex;
 
 use crate::calls::WriteNothing;
@@ -33,6 +33,9 @@ struct Shared {
     succeeded: parking_lot::Mutex<Option<Instant>>,
     /// Holds when the latest failure began, so that those who waited behind it do not each wait for their own.
     turn: Mutex<Option<(Instant, Unavailable)>>,
+    /// How many have asked since the latest try began, and until when the next gathers more.
+    callers: AtomicUsize,
+    due: parking_lot::Mutex<Option<Instant>>,
 }
 
 impl Reads {
@@ -108,13 +111,19 @@ impl Shared {
             return Ok(());
         }
         let queued = Instant::now();
+        self.callers.fetch_add(1, Ordering::Relaxed);
         let mut failure = self.turn.lock().await;
         match &*failure {
             _ if self.holds(is_recent) => return Ok(()),
             Some((begun, why)) if *begun > queued => return Err(why.clone()),
             _ => {}
         }
+        let due = self.due.lock().filter(|due| *due > Instant::now());
+        if let Some(due) = due {
+            tokio::time::sleep_until(due.into()).await;
+        }
         let begun = Instant::now();
+        *self.due.lock() = Some(begun + gathering(self.callers.swap(0, Ordering::Relaxed)));
         let vouched = attempt.await.inspect_err(|why| *failure = Some((begun, why.clone())))?;
         *self.succeeded.lock() = Some(vouched);
         Ok(())

@@ -120,7 +120,7 @@ impl Reminder {
 
     async fn remind_unheard(self, touch: Touch) {
         loop {
-            tokio::time::sleep(REMIND_EVERY).await;
+            alibi_rpc::next_beat(REMIND_EVERY).await;
             // Each replica that is in touch asks, since a volunteer's list of them may lack the leader.
             if !touch.holds() {
                 continue;

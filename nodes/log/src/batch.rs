@@ -1,6 +1,7 @@
 //! Batching that costs a lone item no time.
 //!
-//! A call or a commit costs as much CPU as hundreds of runs in it, so few batches should leave, and large ones.
+//! A call or a commit costs as much CPU as hundreds of runs in it, so few batches should leave, and large ones. Few are
+//! under way at once, so a receiver that slows down gets fewer and larger batches, and catches up.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +10,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
+
+/// Beyond so many under way, only a full batch leaves.
+const AT_ONCE: usize = 3;
 
 /// When batches leave. An item that comes after a quiet spell leaves at once.
 #[derive(Clone, Copy)]
@@ -95,7 +99,7 @@ impl<T> Queue<T> {
     async fn run<F: Future<Output = ()> + Send + 'static>(self: Arc<Self>, handle: impl Fn(Vec<T>) -> F) {
         let (mut under_way, mut due) = (JoinSet::new(), Instant::now());
         loop {
-            let (batches, next) = self.leaving(&mut due);
+            let (batches, next) = self.leaving(&mut due, under_way.len() < AT_ONCE);
             batches.into_iter().for_each(|batch| drop(under_way.spawn(handle(batch))));
             tokio::select! {
                 () = self.changed.notified() => {}
@@ -106,16 +110,16 @@ impl<T> Queue<T> {
     }
 
     /// The batches that leave now, and when the items that are left will.
-    fn leaving(&self, due: &mut Instant) -> (Vec<Vec<T>>, Option<Instant>) {
+    fn leaving(&self, due: &mut Instant, has_room: bool) -> (Vec<Vec<T>>, Option<Instant>) {
         let (mut open, now, Pace { each, longest, .. }) = (self.open.lock(), Instant::now(), self.pace);
         let mut batches = std::mem::take(&mut open.full);
         if !batches.is_empty() {
             *due = now + longest;
-        } else if open.wanted.is_some_and(|wanted| wanted.max(*due) <= now) {
+        } else if has_room && open.wanted.is_some_and(|wanted| wanted.max(*due) <= now) {
             *due = now + longest.min(each * open.weight as u32);
             batches.push(open.take());
         }
-        (batches, open.wanted.map(|wanted| wanted.max(*due)))
+        (batches, open.wanted.filter(|_| has_room).map(|wanted| wanted.max(*due)))
     }
 }
 
@@ -137,6 +141,24 @@ mod tests {
         }
         assert_eq!(left.recv().await, Some((100, vec![0, 100])));
         assert_eq!(left.recv().await, Some((350, vec![200, 300, 310])));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_receiver_gets_few_batches_and_every_item() {
+        let (report, mut left) = tokio::sync::mpsc::unbounded_channel();
+        let pace = Pace { each: Duration::from_millis(5), longest: Duration::from_millis(50), full: 1000 };
+        let batcher = Batcher::start(pace, move |batch| {
+            report.send(batch).unwrap();
+            tokio::time::sleep(Duration::from_secs(1))
+        });
+        for item in 0..500 {
+            batcher.push(item, 1);
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let batches = Vec::from_iter(std::iter::from_fn(|| left.try_recv().ok()));
+        assert!(batches.len() <= 6 * AT_ONCE, "{}", batches.len());
+        assert_eq!(batches.concat(), Vec::from_iter(0..500));
     }
 
     #[tokio::test(start_paused = true)]

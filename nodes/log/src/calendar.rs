@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use alibi_base::PublicKey;
 use alibi_records::receipts::Day;
 use alibi_replica::{Replica, Unavailable};
-use alibi_rpc::{Call, Node};
+use alibi_rpc::{Call, Node, next_beat};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use crate::machine::Log;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+/// By a leader. A follower asks only so often that it would not wait if it took over.
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// How long the others' word for this replica's own date lasts, while they give no other.
 const BORNE_OUT_FOR: Duration = Duration::from_secs(60);
@@ -70,12 +71,16 @@ impl Calendar {
         let mut last = None;
         loop {
             let (agreed, own) = (self.ask().await, day_of(alibi_net::clock::wall()));
-            let wrong = agreed.ok().filter(|day| day.0.abs_diff(own.0) > 1);
+            let wrong = agreed.clone().ok().filter(|day| day.0.abs_diff(own.0) > 1);
             if let Some(day) = wrong.filter(|_| wrong != last) {
                 tracing::warn!(%own, %day, "this machine's date is not the other replicas', so theirs is used");
             }
             last = wrong;
-            tokio::time::sleep(ASK_EVERY).await;
+            let asked = Instant::now();
+            next_beat(ASK_EVERY).await;
+            while agreed.is_ok() && self.replica.leading().is_err() && asked.elapsed() < BORNE_OUT_FOR / 4 {
+                next_beat(ASK_EVERY).await;
+            }
         }
     }
 

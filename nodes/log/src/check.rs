@@ -3,19 +3,18 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use alibi_base::{Hash, PublicKey, Shares, Stamp};
+use alibi_base::{Hash, PublicKey, Stamp};
 use alibi_directory::{Follower, View};
 use alibi_net::clock;
 use alibi_records::credential::Credential;
-use alibi_records::receipts::{
-    Body, Circuit, Circuits, Context, Day, NotSaved, Run, SNAPSHOT_LOST, Verdicts, check_signatures,
-};
+use alibi_records::receipts::{Body, Circuit, Context, Day, NotSaved, Run, SNAPSHOT_LOST, Verdicts, check_signatures};
 use alibi_records::snapshot::SnapshotId;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
 use crate::calls::Submit;
+use crate::geometry::Geometry;
 use crate::store::Snapshot;
 
 /// The most snapshots that are being fetched from the directory at once.
@@ -26,8 +25,6 @@ const MOST_AHEAD: u64 = 16;
 pub const IN_TOUCH: Duration = Duration::from_secs(5);
 /// Any one replica of the directory can give a snapshot, even during an election, and all are soon asked.
 const SLOWEST_FETCH: Duration = Duration::from_secs(1);
-/// What a circuit's geometry may cost before it counts against its client's share.
-const ORDINARY_COST: Duration = Duration::from_millis(1);
 
 /// A run that passed, with its verdicts.
 pub struct Judged {
@@ -54,8 +51,7 @@ pub enum Known {
 pub struct Checker {
     pub shard: u16,
     pub directory: Follower,
-    circuits: Circuits,
-    shares: Shares,
+    pub geometry: Arc<Geometry>,
     old: Arc<OldSnapshots>,
 }
 
@@ -69,11 +65,7 @@ struct OldSnapshots {
 impl Checker {
     pub fn new(shard: u16, directory: Follower) -> Self {
         let old = Arc::new(OldSnapshots { fetching: Mutex::default(), fetched: Cache::new(4 * MOST_FETCHES) });
-        Self { shard, directory, circuits: Circuits::default(), shares: Shares::default(), old }
-    }
-
-    pub fn enter_period(&self, period: u32) {
-        self.circuits.enter_period(period);
+        Self { shard, directory, geometry: Arc::default(), old }
     }
 
     /// Until the roster says so, the operator may take this shard out again.
@@ -108,12 +100,12 @@ impl Checker {
         let admit = |context: &Arc<Context>| {
             let enrolled = shown.get(&context.session.client).copied().unwrap_or(Err(NotSaved::NotEnrolled));
             let admitted = enrolled.and_then(|()| self.admits(context, &self.directory.view(), now));
-            (context.hash(), admitted.and_then(|()| within_share(&self.circuits, &self.shares, context)))
+            (context.hash(), admitted.and_then(|()| self.geometry.circuit(context)))
         };
         let offered: HashMap<Hash, _> = contexts.iter().map(admit).collect();
         let circuit = |run: &Run| match offered.get(&run.context) {
             Some(circuit) => circuit.clone(),
-            None => self.circuits.get(&run.context).ok_or(NotSaved::NeedContext),
+            None => self.geometry.known(&run.context).ok_or(NotSaved::NeedContext),
         };
         // Each step has a loop of its own, so that its cache misses overlap.
         let circuits: Vec<_> = runs.iter().map(circuit).collect();
@@ -203,15 +195,4 @@ impl Checker {
         }
         Known::NotYet
     }
-}
-
-/// A context's circuit. A client who has had her share keeps her runs, and sends them again.
-pub(crate) fn within_share(circuits: &Circuits, shares: &Shares, context: &Context) -> Result<Arc<Circuit>, NotSaved> {
-    let client = context.session.client;
-    if shares.is_spent(&client, clock::now()) {
-        return circuits.get(&context.hash()).ok_or(NotSaved::Busy);
-    }
-    let (circuit, cost) = clock::cost_of(|| circuits.add(context));
-    shares.charge(client, clock::now(), cost.saturating_sub(ORDINARY_COST));
-    circuit
 }

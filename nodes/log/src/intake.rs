@@ -11,7 +11,7 @@ use alibi_records::receipts::{Context, Day, NotSaved, Run, Saved, with_encoding}
 use alibi_replica::{Replica, Unavailable};
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore, SemaphorePermit, oneshot};
 use tokio::time::timeout;
 
 use crate::batch::{Batcher, Pace};
@@ -31,7 +31,9 @@ const CLAIMS_A_RUN: usize = 16;
 const CONTEXTS_BYTES: usize = 2 << 20;
 /// The same for snapshots.
 const SNAPSHOTS_BYTES: usize = 2 << 20;
-const PACE: Pace = Pace { each: Duration::from_millis(5), longest: Duration::from_millis(30), full: FULL };
+const PACE: Pace = Pace { each: Duration::from_millis(5), longest: Duration::from_millis(50), full: FULL };
+/// A batch that has waited this long for a core is turned away unread. So the rest are answered while their askers still wait.
+const LONGEST_QUEUE: Duration = Duration::from_secs(2);
 /// A circuit with no run for one to two times this long is forgotten. If one comes, its context is asked for again.
 pub const IDLE_CIRCUIT: Duration = Duration::from_secs(90);
 /// The opening then comes again, and is answered by a later round.
@@ -45,6 +47,8 @@ type Answers = Vec<Result<Saved, NotSaved>>;
 #[derive(Clone)]
 pub struct Intake {
     calls: Arc<Batcher<Waiting>>,
+    /// Trials share their empty commits.
+    trials: Arc<Batcher<oneshot::Sender<Result<(), Unavailable>>>>,
     room: Arc<Semaphore>,
     worker: Arc<Worker>,
     not_saved: Arc<Mutex<BTreeMap<NotSaved, u64>>>,
@@ -73,7 +77,9 @@ impl Intake {
         tokio::spawn(forget_idle_circuits(Arc::downgrade(&worker)));
         let it = worker.clone();
         let calls = Arc::new(Batcher::start(PACE, move |batch| it.clone().handle(batch)));
-        Self { calls, room: Arc::new(Semaphore::new(MOST_WAITING)), worker, not_saved: Arc::default() }
+        let it = worker.clone();
+        let trials = Arc::new(Batcher::start(PACE, move |batch| it.clone().commit_nothing(batch)));
+        Self { calls, trials, room: Arc::new(Semaphore::new(MOST_WAITING)), worker, not_saved: Arc::default() }
     }
 
     pub async fn submit(self, call: Submit) -> Result<Answers, Unavailable> {
@@ -85,6 +91,7 @@ impl Intake {
         let openings = Vec::from_iter(call.runs.iter().map(Run::is_opening));
         let mut answers = match self.room.clone().try_acquire_many_owned(weight as u32) {
             Ok(room) => {
+                self.worker.checker.geometry.work_ahead(&call).await;
                 let (answer, answered) = oneshot::channel();
                 let claims: usize = call.runs.iter().map(|run| run.claims().len()).sum();
                 self.calls.push(Waiting { call, answer, room }, weight.max(claims.div_ceil(CLAIMS_A_RUN)));
@@ -121,7 +128,9 @@ impl Intake {
         if self.worker.replica.local(|log| log.resuming().is_some())? {
             return Err(Unavailable::CatchingUp);
         }
-        self.worker.replica.commit_nothing().await?;
+        let (answer, answered) = oneshot::channel();
+        self.trials.push(answer, 1);
+        answered.await.unwrap_or(Err(Unavailable::NoQuorum))?;
         Ok(if opening { self.have_witnessed().await } else { Ok(()) })
     }
 
@@ -145,7 +154,7 @@ impl Intake {
     pub async fn watch_directory(self) {
         loop {
             self.worker.replica.set_cut_off(self.worker.checker.is_cut_off());
-            tokio::time::sleep(WATCH_INTERVAL).await;
+            alibi_rpc::next_beat(WATCH_INTERVAL).await;
         }
     }
 
@@ -162,7 +171,7 @@ async fn forget_idle_circuits(worker: Weak<Worker>) {
     for period in 1.. {
         tokio::time::sleep(IDLE_CIRCUIT).await;
         let Some(worker) = worker.upgrade() else { return };
-        tokio::task::spawn_blocking(move || worker.checker.enter_period(period));
+        tokio::task::spawn_blocking(move || worker.checker.geometry.enter_period(period));
     }
 }
 
@@ -175,6 +184,16 @@ fn record_slack<'a>(runs: impl Iterator<Item = &'a Judged>) {
 
 impl Worker {
     async fn handle(self: Arc<Self>, batch: Vec<Waiting>) {
+        let began = Instant::now();
+        let date = match self.get_ready().await {
+            Ok(date) => date,
+            Err(why) => return batch.into_iter().for_each(|it| drop(it.answer.send(Err(why.clone())))),
+        };
+        let Ok(Ok(core)) = timeout(LONGEST_QUEUE, self.cores.acquire()).await else {
+            return batch
+                .into_iter()
+                .for_each(|it| drop(it.answer.send(Ok(vec![Err(NotSaved::Busy); it.call.runs.len()]))));
+        };
         let (mut all, mut callers) = (Submit::default(), Vec::new());
         for Waiting { call, answer, room } in batch.into_iter().filter(|waiting| !waiting.answer.is_closed()) {
             callers.push((call.runs.len(), answer, room));
@@ -182,13 +201,17 @@ impl Worker {
             all.credentials.extend(call.credentials);
             all.runs.extend(call.runs);
         }
-        let began = Instant::now();
-        let mut answers = self.save(all).await.map(Vec::into_iter);
+        let mut answers = self.save(all, date, core).await.map(Vec::into_iter);
         metrics::histogram!("alibi_log_batch_seconds").record(began.elapsed());
         for (count, answer, _room) in callers {
             let own = answers.as_mut().map(|answers| answers.take(count).collect());
             let _ = answer.send(own.map_err(|why| why.clone()));
         }
+    }
+
+    async fn commit_nothing(self: Arc<Self>, trials: Vec<oneshot::Sender<Result<(), Unavailable>>>) {
+        let outcome = self.replica.commit_nothing().await;
+        trials.into_iter().for_each(|trial| drop(trial.send(outcome.clone())));
     }
 
     /// Has the directory check, once, that it still has the newest snapshot of this shard's latest claims. That is the
@@ -220,12 +243,21 @@ impl Worker {
         self.replica.propose(&Command::Seal).await.map(drop)
     }
 
-    async fn save(self: Arc<Self>, call: Submit) -> Result<Answers, Unavailable> {
+    /// Returns the day and the time under which a batch is filed.
+    async fn get_ready(&self) -> Result<(Day, u64), Unavailable> {
         let compared = timeout(WITNESS_TIME, self.compare_snapshots()).await;
         compared.ok().and_then(Result::ok).ok_or(Unavailable::CatchingUp)?;
         self.sealed.get_or_try_init(|| self.seal()).await?;
-        let (day, now) = self.calendar.now().await?;
-        let (core, worker) = (self.cores.acquire().await, self.clone());
+        self.calendar.now().await
+    }
+
+    async fn save(
+        self: &Arc<Self>,
+        call: Submit,
+        (day, now): (Day, u64),
+        core: SemaphorePermit<'_>,
+    ) -> Result<Answers, Unavailable> {
+        let worker = self.clone();
         let prepare = move || worker.prepare((day, now), worker.checker.check(call, day));
         let (checks, command) = tokio::task::spawn_blocking(prepare).await.map_err(|_| Unavailable::NoQuorum)??;
         drop(core);

@@ -15,6 +15,7 @@ mod cosigning;
 mod days;
 pub mod deliveries;
 mod gate;
+mod geometry;
 mod head;
 mod intake;
 mod keeping;

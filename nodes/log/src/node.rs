@@ -261,7 +261,7 @@ fn status(log: &Reading, intake: &Intake) -> Result<Status, Unavailable> {
 
 async fn publish_metrics(log: Arc<Reading>, intake: Intake) {
     loop {
-        tokio::time::sleep(METRICS_INTERVAL).await;
+        alibi_rpc::next_beat(METRICS_INTERVAL).await;
         status(&log, &intake).iter().for_each(Status::publish);
         metrics::gauge!("alibi_log_waiting_runs").set(intake.waiting_runs() as f64);
     }

@@ -12,6 +12,7 @@ use alibi_records::receipts::Circuits;
 use alibi_records::roster::Role;
 use alibi_records::snapshot::{Anchors, SnapshotId};
 use alibi_replica::{Files, Replica};
+use alibi_rpc::next_beat;
 use foldhash::HashMap;
 use tokio::task::spawn_blocking;
 
@@ -20,13 +21,13 @@ use crate::machine::{Command, Log};
 use crate::reading::Reading;
 use crate::store::{Dictionaries, Records, Segment, Snapshot, Snapshots, index};
 
-const PAUSE: Duration = Duration::from_millis(250);
+const PAUSE: Duration = Duration::from_millis(200);
 /// A command is sent once it has this much, so that it holds no receipt up for long.
 const COMMAND_BYTES: usize = 256 << 10;
 
 pub async fn run(replica: Replica<Log>, directory: Follower) {
     loop {
-        tokio::time::sleep(PAUSE).await;
+        next_beat(PAUSE).await;
         if replica.leading().and_then(|_| replica.local(|log| log.resuming().is_none())) == Ok(true) {
             let (copied, indexed) = (copy_snapshots(&replica, &directory).await, add_indexes(&replica).await);
             if let Err(why) = copied.and(indexed) {
@@ -40,7 +41,7 @@ pub async fn run(replica: Replica<Log>, directory: Follower) {
 pub async fn report_size(log: Arc<Reading>, own: PublicKey, full_bytes: u64) {
     let Reading { replica, directory, .. } = &*log;
     loop {
-        tokio::time::sleep(PAUSE).await;
+        next_beat(PAUSE).await;
         let roster = directory.view().roster.clone();
         let Some(&Role::Log { shard, .. }) = roster.role(&own) else { continue };
         // No endpoint saves to a shard until then, so the witnesses know of each that has a record.
@@ -61,7 +62,7 @@ pub async fn report_size(log: Arc<Reading>, own: PublicKey, full_bytes: u64) {
 /// Notes each new day. That dates a restore, and shows through which day a copy of an idle shard is whole.
 pub async fn note_date(replica: Replica<Log>, calendar: Calendar) {
     loop {
-        tokio::time::sleep(PAUSE).await;
+        next_beat(PAUSE).await;
         if replica.leading().is_ok()
             && let Ok(today) = calendar.today().await
             && replica.local(|log| log.is_dated(today)) == Ok(false)

@@ -1,6 +1,8 @@
 //! What a follower has seen of the directory, and its files of that. No read of the directory waits for those.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use alibi_base::{checksummed, files};
@@ -14,17 +16,27 @@ use crate::Bookmark;
 
 const FORMAT: u32 = 1;
 const WRITE_AGAIN: Duration = Duration::from_secs(10);
+/// All anchors hear the same news at once, and may share disks. Each waits for up to this long for every other anchor,
+/// so they write one after another, and the first does within about this time.
+const SPREAD_EACH: Duration = Duration::from_millis(20);
+const MOST_SPREAD: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Memory {
     pub bookmark: watch::Sender<Bookmark>,
     /// The newest. It needs no trust, so even a directory that has forgotten this node goes by it.
     pub snapshot: watch::Sender<Option<SignedHead>>,
+    pub anchors: Arc<AtomicU32>,
 }
 
 impl Memory {
     pub fn kept_in(data: &Path) -> Self {
-        Self { bookmark: kept(data.join("bookmark")), snapshot: kept(data.join("last-snapshot")) }
+        let anchors = Arc::default();
+        Self {
+            bookmark: kept(data.join("bookmark"), &anchors),
+            snapshot: kept(data.join("last-snapshot"), &anchors),
+            anchors,
+        }
     }
 }
 
@@ -54,10 +66,10 @@ impl Kept for Option<SignedHead> {
     }
 }
 
-fn kept<T: Kept>(path: PathBuf) -> watch::Sender<T> {
+fn kept<T: Kept>(path: PathBuf, anchors: &Arc<AtomicU32>) -> watch::Sender<T> {
     let on_disk = read(&path);
     let (newest, changes) = watch::channel(on_disk);
-    tokio::spawn(keep(changes, on_disk, path));
+    tokio::spawn(keep(changes, on_disk, path, anchors.clone()));
     newest
 }
 
@@ -68,8 +80,11 @@ fn read<T: Kept>(path: &Path) -> T {
     read.ok().flatten().unwrap_or_default()
 }
 
-async fn keep<T: Kept>(mut newest: watch::Receiver<T>, mut kept: T, path: PathBuf) {
-    while let Ok(value) = newest.wait_for(|it| it.is_news(&kept)).await.map(|it| *it) {
+async fn keep<T: Kept>(mut newest: watch::Receiver<T>, mut kept: T, path: PathBuf, anchors: Arc<AtomicU32>) {
+    while newest.wait_for(|it| it.is_news(&kept)).await.is_ok() {
+        let spread = MOST_SPREAD.min(SPREAD_EACH * anchors.load(Relaxed).saturating_sub(1));
+        sleep(spread.mul_f64(rand::random())).await;
+        let value = *newest.borrow();
         let (path, bytes) = (path.clone(), checksummed::encode(FORMAT, &value));
         let write = move || std::fs::create_dir_all(files::folder_of(&path)).and(files::write_durably(&path, &bytes));
         if let Ok(Err(error)) = tokio::task::spawn_blocking(write).await {
@@ -89,7 +104,7 @@ mod tests {
     async fn keep_one(path: PathBuf) {
         let bookmark = Bookmark { position: 9, trail: crate::trail::Trail::from(5).end() };
         let (_, newest) = watch::channel(bookmark);
-        keep(newest, Bookmark::default(), path).await;
+        keep(newest, Bookmark::default(), path, Arc::default()).await;
     }
 
     #[tokio::test(start_paused = true)]

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::state::State;
 
-const READ_EVERY: Duration = Duration::from_millis(500);
+const READ_EVERY: Duration = Duration::from_secs(1);
 const AFTER_FAILURE: Duration = Duration::from_millis(50);
 /// No answer lacks what was committed this long before.
 const READ_GOOD_FOR: Duration = Duration::from_secs(3);
@@ -40,7 +40,7 @@ impl Touch {
         loop {
             let begun = Instant::now();
             let confirmed = self.replica.read(|_| *self.read.lock() = Some(begun)).await;
-            tokio::time::sleep(if confirmed.is_ok() { READ_EVERY } else { AFTER_FAILURE }).await;
+            alibi_rpc::next_beat(if confirmed.is_ok() { READ_EVERY } else { AFTER_FAILURE }).await;
         }
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use alibi_directory::retention::Ledger;
 use alibi_replica::Unavailable;
+use alibi_rpc::next_beat;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -18,7 +19,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
 pub async fn keep_to_ledger(log: Arc<Reading>) {
     let mut last_failure = String::new();
     loop {
-        sleep(PAUSE).await;
+        next_beat(PAUSE).await;
         if log.lead().is_some()
             && let Err(why) = log.clone().catch_up().await
         {
@@ -63,7 +64,7 @@ impl Reading {
     /// Whether or not this replica leads, keeps its copy of the directory's ledger up to date.
     pub async fn follow_ledger(self: Arc<Self>) {
         loop {
-            sleep(PAUSE).await;
+            next_beat(PAUSE).await;
             drop(self.directory.ledger().await);
         }
     }

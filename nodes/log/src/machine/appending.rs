@@ -1,7 +1,5 @@
 //! Adding runs to the log.
 
-use std::io;
-
 use alibi_base::Hash;
 use alibi_records::receipts::{Context, Day, NotSaved, Record, Run, RunId, Saved, Verdicts};
 use alibi_records::snapshot::SnapshotId;
@@ -10,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Log, State};
 use crate::calls::Stored;
-use crate::store::{Naming, Records, Segment, Snapshots, TILE_LEAVES, needed_snapshots};
+use crate::store::{Naming, Segment, Snapshots, needed_snapshots};
 
 /// Runs that the leader has checked and judged.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -25,8 +23,8 @@ pub struct Append {
 enum Place {
     /// The next leaf, under the context of this number.
     New { context: u32 },
-    /// It was saved before, at this leaf.
-    Retry { leaf: u64 },
+    /// It was saved before, with these. Another leader may judge otherwise, if the directory has lost a snapshot.
+    Retry(Verdicts),
 }
 
 impl Log {
@@ -38,7 +36,7 @@ impl Log {
         snapshots: Option<Snapshots>,
         anchors_in_whole: bool,
         now: Option<u64>,
-    ) -> io::Result<Vec<Result<Saved, NotSaved>>> {
+    ) -> Vec<Result<Saved, NotSaved>> {
         let naming = if snapshots.is_some() { Naming::ByRow } else { Naming::Lacking };
         if !self.takes(day, naming, now.is_some()) {
             self.seal();
@@ -54,31 +52,18 @@ impl Log {
             let segment = segments.last_mut().expect("a segment is open");
             self.writer.rows.add(&self.files, segment, &snapshots.unwrap_or_default(), anchors_in_whole);
         }
-        let (mut answers, mut retries) = (Vec::with_capacity(runs.len()), Vec::new());
+        let mut answers = Vec::with_capacity(runs.len());
         for (((run, verdicts), id), place) in runs.into_iter().zip(ids).zip(places) {
             let verdicts = place.map(|place| match place {
                 Place::New { context } => self.store(Record { day, run, verdicts }, context),
-                Place::Retry { leaf } => {
-                    retries.push((leaf, answers.len(), id));
-                    verdicts
-                }
+                Place::Retry(saved) => saved,
             });
             answers.push(verdicts.map(|verdicts| Saved::committed(id, verdicts).on(day)));
         }
         if let Some(segment) = self.state.segments.last_mut() {
             self.writer.flush(&self.files, segment);
         }
-        // Another leader may judge otherwise, if the directory has lost a snapshot. What was saved is what counts.
-        retries.sort_unstable();
-        for same_tile in retries.chunk_by(|(one, ..), (other, ..)| one / TILE_LEAVES == other / TILE_LEAVES) {
-            let (first, segments) = (same_tile[0].0 / TILE_LEAVES * TILE_LEAVES, &self.state.segments);
-            let segment = &segments[segments.partition_point(|it| it.end() <= first)];
-            let tile = Records::new(&self.files, segment).read_as_stored(first, 1)?;
-            for &(leaf, answer, id) in same_tile {
-                answers[answer] = Ok(Saved::committed(id, tile[(leaf - first) as usize].verdicts.clone()).on(day));
-            }
-        }
-        Ok(answers)
+        answers
     }
 
     /// Nearly every look-up here misses the processor's caches. In loops with no hashing between them, they overlap.
@@ -94,9 +79,9 @@ impl Log {
         let numbers: Vec<_> = runs.iter().map(|(run, _)| self.writer.number(&run.context)).collect();
         let mut leaf = self.state.tree.size();
         let place = |(((run, verdicts), number), id): ((&(Run, Verdicts), Option<u32>), &RunId)| {
-            if let Some(leaf) = self.recent.find(id) {
+            if let Some(saved) = self.recent.find(id, run) {
                 self.state.totals.retries += 1;
-                return Ok(Place::Retry { leaf });
+                return Ok(Place::Retry(saved));
             }
             // Either is missing only if a segment began after the leader looked, or the command had no room for it.
             let is_held =
@@ -110,7 +95,7 @@ impl Log {
                     self.writer.add_context(offered.remove(&run.context).ok_or(NotSaved::NeedContext)?, run.context)
                 }
             };
-            self.recent.insert(leaf, *id);
+            self.recent.insert(leaf, *id, verdicts);
             leaf += 1;
             Ok(Place::New { context })
         };

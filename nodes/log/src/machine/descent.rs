@@ -1,5 +1,6 @@
 //! A shard's head, and whether one that the witnesses hold is of its own past.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
@@ -57,13 +58,20 @@ impl Log {
         self.state.later.is_converted || head.hold_changes <= self.hold_changes()
     }
 
+    /// `None` if that takes a read of the files.
+    pub fn recalls_tree_of(&self, head: &Head) -> Option<bool> {
+        let own = match head.tree.size.cmp(&self.state.tree.size()) {
+            Ordering::Greater => return Some(false),
+            Ordering::Equal => self.tree(),
+            Ordering::Less => *self.trail.0.iter().rfind(|own| own.size == head.tree.size)?,
+        };
+        Some(own == head.tree)
+    }
+
     /// `None` if that takes what was dropped.
     pub fn has_tree_of(&self, head: &Head) -> io::Result<Option<bool>> {
-        if head.tree.size > self.tree().size {
-            return Ok(Some(false));
-        }
-        if let Some(own) = self.trail.0.iter().copied().chain([self.tree()]).rfind(|own| own.size == head.tree.size) {
-            return Ok(Some(own == head.tree));
+        if let Some(known) = self.recalls_tree_of(head) {
+            return Ok(Some(known));
         }
         match starts_with(&mut self.view(Arc::default()), head) {
             Err(ReadError::Io(why)) if why.get_ref().is_some_and(|why| why.is::<Unavailable>()) => Ok(None),

@@ -160,18 +160,18 @@ impl Machine for Log {
     fn apply(&mut self, command: Command) -> io::Result<Outcome> {
         self.trail.note(self.tree());
         match command {
-            Command::FirstAppend(append) => self.append(append, None, true, None).map(Outcome::Appended),
+            Command::FirstAppend(append) => Ok(Outcome::Appended(self.append(append, None, true, None))),
             Command::SecondAppend(append, snapshots) => {
-                self.append(append, Some(snapshots), true, None).map(Outcome::Appended)
+                Ok(Outcome::Appended(self.append(append, Some(snapshots), true, None)))
             }
             Command::ThirdAppend(append, snapshots) => {
-                self.append(append, Some(snapshots), false, None).map(Outcome::Appended)
+                Ok(Outcome::Appended(self.append(append, Some(snapshots), false, None)))
             }
             Command::Append(append, ..) if self.resuming().is_some() => {
                 Ok(Outcome::Appended(vec![Err(NotSaved::Lagging); append.runs.len()]))
             }
             Command::Append(append, snapshots, now) => {
-                self.append(append, Some(snapshots), false, Some(now)).map(Outcome::Appended)
+                Ok(Outcome::Appended(self.append(append, Some(snapshots), false, Some(now))))
             }
             Command::Seal => {
                 self.seal_unless_resuming();
@@ -343,4 +343,4 @@ impl Log {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

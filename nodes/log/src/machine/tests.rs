@@ -79,7 +79,7 @@ async fn new_log(limits: Limits) -> Log {
     Log::open(&limits, None, lent.recv().unwrap()).unwrap()
 }
 
-fn context(client: u8, exit: u8) -> Context {
+pub(crate) fn context(client: u8, exit: u8) -> Context {
     let disc = |text: &str| Disc::new(text.parse().unwrap(), 1000);
     let story = Some(format!("story-{}", client % 5));
     Context {
@@ -598,13 +598,4 @@ fn only_idle_circuits_are_forgotten() {
     }
     assert!(forgotten.upgrade().is_none() && circuits.get(&idle).is_none());
     assert_eq!(circuits.add(&context(4, 0)).unwrap().hash(), idle);
-}
-
-#[test]
-fn a_client_past_her_share_waits_only_with_new_circuits_and_holds_up_nobody() {
-    let (circuits, shares) = (alibi_records::receipts::Circuits::default(), alibi_base::Shares::default());
-    let add = |context| crate::check::within_share(&circuits, &shares, &context).map(drop);
-    assert_eq!(add(context(1, 1)), Ok(()));
-    shares.charge(context(1, 1).session.client, alibi_net::clock::now(), 20 * alibi_base::Shares::BURST);
-    assert_eq!([context(1, 1), context(1, 2), context(2, 2)].map(add), [Ok(()), Err(NotSaved::Busy), Ok(())]);
 }

@@ -6,12 +6,13 @@ use std::time::Duration;
 use alibi_base::codec;
 use alibi_directory::Former;
 use alibi_replica::Unavailable;
+use alibi_rpc::next_beat;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::{Reading, unavailable};
 use crate::days::Span;
-use crate::head::Bookmark;
+use crate::head::{Bookmark, Head};
 use crate::machine::starts_with;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -27,19 +28,23 @@ impl Reading {
         patience: Option<Duration>,
     ) -> Result<Vec<Span>, Unavailable> {
         self.in_service()?;
-        let (replica, head) = (self.replica.clone(), bookmark.head.clone());
-        let compare = spawn_blocking(move || replica.local(|log| log.has_tree_of(&head)));
-        let known = self.replica.unless_reads_hang(compare).await?.or(Err(Unavailable::CatchingUp))??;
-        let has_tree = match known.map_err(|why| unavailable(&why))? {
+        let has_tree = match self.replica.local(|log| log.recalls_tree_of(&bookmark.head))? {
             Some(known) => known,
-            None => {
-                let (head, patience) = (bookmark.head.clone(), patience.ok_or(Unavailable::CatchingUp)?);
-                let read =
-                    timeout(patience, self.with_view(head.tree.size, move |view| starts_with(view, &head))).await;
-                read.or(Err(Unavailable::CatchingUp))??.or(Err(Unavailable::CatchingUp))?
-            }
+            None => self.has_tree_in_files(&bookmark.head, patience).await?,
         };
         self.replica.local(|log| log.lacking(&bookmark.head, bookmark.missing, has_tree))
+    }
+
+    async fn has_tree_in_files(&self, head: &Head, patience: Option<Duration>) -> Result<bool, Unavailable> {
+        let (replica, own) = (self.replica.clone(), head.clone());
+        let compare = spawn_blocking(move || replica.local(|log| log.has_tree_of(&own)));
+        let known = self.replica.unless_reads_hang(compare).await?.or(Err(Unavailable::CatchingUp))??;
+        if let Some(known) = known.map_err(|why| unavailable(&why))? {
+            return Ok(known);
+        }
+        let (head, patience) = (head.clone(), patience.ok_or(Unavailable::CatchingUp)?);
+        let read = timeout(patience, self.with_view(head.tree.size, move |view| starts_with(view, &head))).await;
+        read.or(Err(Unavailable::CatchingUp))??.or(Err(Unavailable::CatchingUp))
     }
 
     /// As leader, records all that the shard lacks of a bookmark.
@@ -79,7 +84,7 @@ impl Reading {
     pub async fn answer_for_deposits(self: Arc<Self>) {
         let mut answered = Vec::new();
         loop {
-            sleep(DEPOSITS_EVERY).await;
+            next_beat(DEPOSITS_EVERY).await;
             if self.replica.leading().is_err() {
                 answered.clear();
                 continue;
@@ -98,7 +103,7 @@ impl Reading {
 
     pub async fn settle_doubts(self: Arc<Self>) {
         loop {
-            sleep(LOOK_EVERY).await;
+            next_beat(LOOK_EVERY).await;
             for doubt in self.doubts() {
                 if self.answer_for(&doubt, Some(ARCHIVE_TIME)).await.is_ok() {
                     let _ = self.replica.local(|log| log.doubts.lock().retain(|head| *head != doubt.head));

@@ -5,7 +5,8 @@
 
 use std::io;
 
-use alibi_records::receipts::RunId;
+use alibi_proof::Verdict;
+use alibi_records::receipts::{Run, RunId, Verdicts};
 use alibi_replica::Files;
 use foldhash::HashMap;
 
@@ -15,9 +16,16 @@ use super::{Dictionaries, Records, Segment, TILE_LEAVES};
 pub struct Recent {
     leaves: u64,
     generation: u64,
-    /// Each run's place in its generation.
-    current: HashMap<RunId, u32>,
-    previous: HashMap<RunId, u32>,
+    current: Generation,
+    previous: Generation,
+}
+
+/// The verdicts are here too, so that no retry has a replica read its disk.
+#[derive(Default)]
+struct Generation {
+    /// Where each run's verdicts begin.
+    runs: HashMap<RunId, u32>,
+    verdicts: Vec<Verdict>,
 }
 
 impl Recent {
@@ -29,7 +37,7 @@ impl Recent {
         leaves: u64,
     ) -> io::Result<Self> {
         let generation = segments.last().map_or(0, |last| last.leaves.end.saturating_sub(1) / leaves);
-        let mut recent = Self { leaves, generation, current: HashMap::default(), previous: HashMap::default() };
+        let mut recent = Self { leaves, generation, current: Generation::default(), previous: Generation::default() };
         segments.iter().filter(|segment| is_on_disk(segment)).try_for_each(|segment| recent.add(files, segment))?;
         Ok(recent)
     }
@@ -44,7 +52,8 @@ impl Recent {
         Records::new(files, segment).scan(segment.leaves.start.max(start - start % TILE_LEAVES), |leaf, stored| {
             let context = dictionary.hash(stored.context)?;
             if leaf >= start {
-                self.insert(leaf, stored.into_record(segment.day, context).run.id());
+                let record = stored.into_record(segment.day, context);
+                self.insert(leaf, record.run.id(), &record.verdicts);
             }
             Ok(())
         })
@@ -55,24 +64,26 @@ impl Recent {
         self.generation.saturating_sub(1) * self.leaves
     }
 
-    /// The leaf at which a run was saved.
-    pub fn find(&self, run: &RunId) -> Option<u64> {
-        let current = self.current.get(run).map(|&place| self.generation * self.leaves + u64::from(place));
-        current.or_else(|| self.previous.get(run).map(|&place| self.start() + u64::from(place)))
+    /// The verdicts with which the run of this id was saved.
+    pub fn find(&self, id: &RunId, run: &Run) -> Option<Verdicts> {
+        let of = |it: &Generation| Some(it.verdicts[*it.runs.get(id)? as usize..].get(..run.claims().len())?.into());
+        of(&self.current).or_else(|| of(&self.previous))
     }
 
     /// The log has come to this leaf.
     pub fn advance(&mut self, leaf: u64) {
         while self.generation < leaf / self.leaves {
             std::mem::swap(&mut self.current, &mut self.previous);
-            self.current.clear();
+            self.current.runs.clear();
+            self.current.verdicts.clear();
             self.generation += 1;
         }
     }
 
-    pub fn insert(&mut self, leaf: u64, run: RunId) {
+    pub fn insert(&mut self, leaf: u64, run: RunId, verdicts: &[Verdict]) {
         self.advance(leaf);
-        let runs = if leaf / self.leaves == self.generation { &mut self.current } else { &mut self.previous };
-        runs.insert(run, (leaf % self.leaves) as u32);
+        let it = if leaf / self.leaves == self.generation { &mut self.current } else { &mut self.previous };
+        it.runs.insert(run, it.verdicts.len() as u32);
+        it.verdicts.extend_from_slice(verdicts);
     }
 }

@@ -22,7 +22,8 @@ const PATIENCE: Duration = Duration::from_millis(250);
 const CHURN: Duration = Duration::from_millis(500);
 
 pub async fn measure(settings: &Settings) -> anyhow::Result<()> {
-    let shard = Shard::of(settings, Plan { world: "peak", seed: settings.seed, directories: 3, shards: 2, replicas: 3 });
+    let shard =
+        Shard::of(settings, Plan { world: "peak", seed: settings.seed, directories: 3, shards: 2, replicas: 3 });
     let (shard, receipts) = (shard.await?, (settings.rate * settings.paced_s) as usize);
     let mut followers = Vec::new();
     for anchor in &shard.keys {

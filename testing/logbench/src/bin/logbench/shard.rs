@@ -63,7 +63,10 @@ impl Shard {
         Self::of(settings, Plan { world: "fenwater", seed, directories: 1, shards: 1, replicas }).await
     }
 
-    pub async fn of(settings: &Settings, Plan { world, seed, directories, shards, replicas }: Plan) -> anyhow::Result<Self> {
+    pub async fn of(
+        settings: &Settings,
+        Plan { world, seed, directories, shards, replicas }: Plan,
+    ) -> anyhow::Result<Self> {
         let world = alibi_world::generate(world, &Options { seed, ..Options::default() })?;
         let (program, folder) = (settings.alibi.canonicalize().context("--alibi")?, settings.folder.canonicalize()?);
         let mut rig = Rig::with_replicas(&program, &folder, directories, replicas, settings.listen).await?;
@@ -78,7 +81,8 @@ impl Shard {
         }
         let named = world.endpoints.iter().map(|endpoint| (Some(endpoint.name.as_str()), point(endpoint.place)));
         let places: Vec<_> = named.chain(world.landmarks().map(|landmark| (None, point(landmark.place)))).collect();
-        let added = try_join_all(places.chunks(places.len().div_ceil(AT_ONCE)).map(|some| rig.add_anchors(some))).await?;
+        let added =
+            try_join_all(places.chunks(places.len().div_ceil(AT_ONCE)).map(|some| rig.add_anchors(some))).await?;
         let (keys, anchors): (Vec<_>, Vec<_>) = added.into_iter().flatten().unzip();
         let mut snapshots = Vec::new();
         while snapshots.len() < SNAPSHOTS {

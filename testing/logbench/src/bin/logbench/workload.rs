@@ -113,8 +113,12 @@ pub fn runs(world: &World, listed: &Listed, mix: Mix, receipts: usize) -> Vec<(u
 pub fn story(world: &World, listed: &Listed, label: &str, receipts: usize) -> Vec<(usize, Signed)> {
     let mut rng = StdRng::from_os_rng();
     let volunteers: Vec<Hop> = (0..100).map(|_| Hop::Volunteer(PublicKey(rng.random()))).collect();
-    let start =
-        |client: &Client| Some((client.endpoint.unwrap_or(0), reporter((client, Identity::generate()), listed, label, &volunteers, &mut rng)?));
+    let start = |client: &Client| {
+        Some((
+            client.endpoint.unwrap_or(0),
+            reporter((client, Identity::generate()), listed, label, &volunteers, &mut rng)?,
+        ))
+    };
     let mut reporters: Vec<_> = world.clients.iter().filter_map(start).take(STORY_REPORTERS).collect();
     let sign = |number: usize| {
         let (endpoint, reporter) = &mut reporters[number % STORY_REPORTERS];
@@ -127,7 +131,13 @@ pub fn story(world: &World, listed: &Listed, label: &str, receipts: usize) -> Ve
 }
 
 /// A client on a circuit that can prove, with a landmark if it needs one. `None` if it would be refused.
-fn reporter((client, identity): (&Client, Identity), listed: &Listed, story: &str, volunteers: &[Hop], rng: &mut StdRng) -> Option<Reporter> {
+fn reporter(
+    (client, identity): (&Client, Identity),
+    listed: &Listed,
+    story: &str,
+    volunteers: &[Hop],
+    rng: &mut StdRng,
+) -> Option<Reporter> {
     let session = Session::start(identity.public(), rng.random(), listed.shards, Some(story.into()));
     let never = client.policy.never.iter().filter_map(|country| country.to_string().parse().ok());
     let policy = Policy::new(never, client.policy.never_twice);
