@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use alibi_base::Identity;
 use alibi_directory::calls::LookUp;
-use alibi_log::Submitter;
 use alibi_log::archiving::GetCondition;
 use alibi_log::calls::GetStatus;
+use alibi_log::{Submission, Submitter};
 use alibi_logbench::{Process, Rig, Signed};
 use alibi_records::receipts::NotSaved;
 use alibi_records::roster::{Member, Role};
@@ -15,6 +15,7 @@ use alibi_records::snapshot::{Entry, SnapshotId};
 use alibi_world::{Options, World};
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::Settings;
@@ -133,7 +134,13 @@ impl Shard {
     ) -> (usize, impl Future<Output = anyhow::Result<()>> + use<>) {
         let (Signed { context, run, verdicts }, submitter) = (signed, self.submitters[endpoint].clone());
         (verdicts.len(), async move {
-            let saved = past_lag(|| submitter.submit_with(patience, context.clone(), run.clone())).await?;
+            let submit = || async {
+                let (back, mut outcomes) = mpsc::unbounded_channel();
+                submitter
+                    .hand_in(Submission { id: run.id(), context: context.clone(), run: run.clone(), back }, patience)?;
+                outcomes.recv().await.and_then(|mut one| one.pop()).map_or(Err(NotSaved::Unreachable), |(_, it)| it)
+            };
+            let saved = past_lag(submit).await?;
             ensure!(saved.verdicts() == verdicts, "expected {verdicts:?}, and the log said {:?}", saved.verdicts());
             Ok(())
         })
