@@ -19,6 +19,8 @@ pub enum Heard<'a> {
         own: Delivery,
         far: Delivery,
     },
+    /// A client's kernel will send none of so many datagrams again. It does not say that they were sent once.
+    Acknowledged(u64),
     /// It has failed.
     Ended,
 }

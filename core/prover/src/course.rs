@@ -111,6 +111,21 @@ impl Course {
         });
     }
 
+    /// Takes word that the latest `transmit` has sent payload.
+    pub fn payload_left(&mut self) {
+        self.connection.iter_mut().for_each(|connection| connection.payload_end = connection.passed[OWN]);
+    }
+
+    /// Takes her kernel's word that so many of her datagrams are acknowledged.
+    pub fn acknowledged(&mut self, count: u64) {
+        self.connection.iter_mut().for_each(|connection| connection.released = count);
+    }
+
+    /// Whether her kernel may yet send, or resend, payload of its own accord.
+    pub fn kernel_holds_payload(&self) -> bool {
+        self.connection.as_ref().is_some_and(|connection| connection.holds_payload())
+    }
+
     /// Takes word that its connection has brought a datagram.
     pub fn received_by_tcp(&mut self) {
         self.connection.iter_mut().for_each(|connection| connection.passed[ENTRY] += 1);

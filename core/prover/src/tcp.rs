@@ -21,6 +21,9 @@ pub(crate) struct Connection {
     pub passed: [u64; 2],
     pub before: [u64; 2],
     acknowledged: [u64; 2],
+    /// How many of hers had passed with her latest payload, and how many her kernel has let go of. No proof rests on these.
+    pub payload_end: u64,
+    pub released: u64,
     resent: [VecDeque<Span>; 2],
     /// How many datagrams those spans have named.
     pub doubted: u64,
@@ -38,6 +41,10 @@ pub(crate) enum Finding {
 impl Connection {
     pub fn replied(&mut self, cells: [Span; 2], now: Stamp) {
         self.awaited.push_back((cells, now));
+    }
+
+    pub fn holds_payload(&self) -> bool {
+        self.payload_end > self.acknowledged[OWN].max(self.released)
     }
 
     pub fn report(&mut self, reported: [Delivery; 2]) {

@@ -15,6 +15,7 @@ struct End {
     is_open: bool,
     has_ended: bool,
     datagrams: usize,
+    acknowledged: u64,
     report: Option<[Delivery; 2]>,
 }
 
@@ -27,6 +28,7 @@ impl End {
             is_open: false,
             has_ended: false,
             datagrams: 0,
+            acknowledged: 0,
             report: None,
         }
     }
@@ -36,6 +38,7 @@ impl End {
             Heard::Opened => self.is_open = true,
             Heard::Datagram(bytes) => self.datagrams += usize::from(bytes == CELL),
             Heard::Report { own, far } => self.report = Some([own, far]),
+            Heard::Acknowledged(count) => self.acknowledged = count,
             Heard::Ended => self.has_ended = true,
         };
         self.pool.receive(hear).unwrap();
@@ -119,6 +122,16 @@ fn one_report_covers_all_that_was_sent_and_read_before_the_ask() {
         assert_eq!(pair.report().map(|it| it.acknowledged as usize), [count, 2 * count]);
         assert_eq!(pair.relay.datagrams, count);
     }
+}
+
+#[test]
+fn a_client_hears_unasked_how_many_of_her_datagrams_are_acknowledged() {
+    let mut pair = Pair::open();
+    assert!(pair.client.send() && pair.client.send());
+    pair.until(|pair| pair.relay.datagrams == 2);
+    assert!(pair.relay.send());
+    pair.until(|pair| pair.client.datagrams == 1);
+    assert_eq!((pair.client.acknowledged, pair.relay.acknowledged), (2, 0));
 }
 
 #[test]

@@ -119,6 +119,9 @@ impl Tcp {
                 Err(_) => {}
             }
         }
+        if !is_listening {
+            hear(link, Heard::Acknowledged(end.delivery.acknowledged), 0);
+        }
         end.post(Packet::Segment(end.read, None), 0, network);
     }
 }

@@ -96,6 +96,15 @@ impl Core {
         self.counts.awaits_verdicts(&circuit.relays, replies)
     }
 
+    /// Takes word that payload has left. An earlier event of the same turn may have stopped its circuit.
+    pub(super) fn kernel_took_payload(&mut self, id: LinkId, turn: &mut Turn) {
+        let circuit = &mut self.circuits[id];
+        circuit.proving.iter_mut().for_each(|proving| proving.course.payload_left());
+        if circuit.link() == Link::Tcp && !circuit.is_chosen() {
+            self.heed_counts(turn);
+        }
+    }
+
     /// Leaves every circuit on which the counts allow no more payload.
     pub(super) fn heed_counts(&mut self, turn: &mut Turn) {
         let barred = self.session_bar(turn).is_some();
@@ -107,11 +116,12 @@ impl Core {
                 self.leave(id, Ending::Closed, turn);
             }
             let circuit = &mut self.circuits[id];
-            match circuit.link() {
-                _ if circuit.proving.is_none() || !is_stopped && self.counts.spent().is_none() => {}
-                // A kernel would go on sending, and resending, what the circuit had given it.
-                Link::Tcp => circuit.close(),
-                Link::Udp => circuit.wire.stop_both_ways(turn.now),
+            match &circuit.proving {
+                Some(_) if !is_stopped && self.counts.spent().is_none() => {}
+                // Only a reset keeps it from leaving. Nothing can then clear the circuit's last round trips.
+                Some(proving) if proving.course.kernel_holds_payload() => circuit.close(),
+                Some(_) => circuit.wire.stop_both_ways(turn.now),
+                None => {}
             }
         }
     }

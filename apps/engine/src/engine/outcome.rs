@@ -21,6 +21,7 @@ use crate::turn::{Action, Turn, Wiring, time};
 
 impl Core {
     pub(super) fn payload_sent(&mut self, id: LinkId, trip: Trip, at: Stamp, turn: &mut Turn) {
+        self.kernel_took_payload(id, turn);
         let circuit = &mut self.circuits[id];
         let proving = circuit.proving.as_mut().expect("payload leaves only on a circuit that can prove");
         let Some(flight) = proving.flights.get_mut(&trip) else { return };

@@ -28,6 +28,9 @@ impl Core {
             (Heard::Report { own, far }, Some(Circuit { proving: Some(proving), .. })) => {
                 proving.course.report(own, far)
             }
+            (Heard::Acknowledged(count), Some(Circuit { proving: Some(proving), .. })) => {
+                proving.course.acknowledged(count)
+            }
             (Heard::Ended, Some(circuit)) => circuit.is_cut = true,
             _ => {}
         }

@@ -17,10 +17,10 @@ impl Core {
             }
             // A dead instance is the operator's concern.
             if is_sending && *role == Role::Active && !health.is_fit() && !health.is_warned() {
-                lookout.holds_up(turn.now);
+                lookout.holds_up(session.sent(), turn.now);
             }
-            if lookout.take_outage(!is_open && health.is_silent(), turn) {
-                self.outbox.alert(proving.course.outage(identity, session.sent()), turn);
+            if let Some(seq) = lookout.take_outage(!is_open && health.is_silent(), turn) {
+                self.outbox.alert(proving.course.outage(identity, seq), turn);
             }
             if let Some(shift) = lookout.take_shift(session.sent()) {
                 tracing::debug!(?shift, "a circuit has stayed too slow");

@@ -68,8 +68,8 @@ pub struct Doubt {
 enum Outage {
     #[default]
     None,
-    /// It is one, unless an answer is in time by then.
-    At(Stamp),
+    /// It is one, unless an answer is in time by then. It began before the round trip of this number.
+    At(Stamp, u64),
     Told,
 }
 
@@ -109,11 +109,11 @@ impl Lookout {
         self.doubts.push(doubt);
     }
 
-    /// Takes word that the circuit is unfit while she has round trips to make.
-    pub fn holds_up(&mut self, now: Stamp) {
+    /// Takes word that the circuit is unfit while she has round trips to make. The session has `sent` so many.
+    pub fn holds_up(&mut self, sent: u64, now: Stamp) {
         if self.outage == Outage::None {
             self.begin(now);
-            self.outage = Outage::At(now + AllClear::AWAITED_FOR);
+            self.outage = Outage::At(now + AllClear::AWAITED_FOR, sent);
         }
     }
 
@@ -125,16 +125,13 @@ impl Lookout {
 
     /// The most cells that must come back in time, lest there be an alert.
     fn wanted_cells(&self) -> Option<u32> {
-        self.doubts.iter().map(|doubt| doubt.cells).chain(matches!(self.outage, Outage::At(_)).then_some(1)).max()
+        self.doubts.iter().map(|doubt| doubt.cells).chain(matches!(self.outage, Outage::At(..)).then_some(1)).max()
     }
 
-    /// Gives each outage once. A circuit that `is_dead` will not answer.
-    pub fn take_outage(&mut self, is_dead: bool, turn: &mut Turn) -> bool {
-        let is_due = matches!(self.outage, Outage::At(at) if is_dead || turn.reached(at));
-        if is_due {
-            self.outage = Outage::Told;
-        }
-        is_due
+    /// Gives each outage once, as the first round trip that it held up. A circuit that `is_dead` will not answer.
+    pub fn take_outage(&mut self, is_dead: bool, turn: &mut Turn) -> Option<u64> {
+        let Outage::At(at, seq) = self.outage else { return None };
+        (is_dead || turn.reached(at)).then(|| self.outage = Outage::Told).and(Some(seq))
     }
 
     /// Takes a probe or a round trip, of so many cells, whose times were within all the limits.

@@ -184,6 +184,10 @@ impl Connection {
             }
             self.take_frames(hear)?;
         }
+        if self.ledger.has_had_any() && matches!(self.tls, rustls::Connection::Client(_)) {
+            self.ledger.read(Counts::of(&self.socket)?);
+            hear(Heard::Acknowledged(self.ledger.delivery.acknowledged));
+        }
         // An acknowledgement that is held back would have the peer's kernel probe for a loss, which is a resend.
         self.socket.set_tcp_quickack(true)
     }

@@ -70,6 +70,10 @@ impl Ledger {
         self.ends.push_back(end);
     }
 
+    pub fn has_had_any(&self) -> bool {
+        self.written > 0
+    }
+
     /// Call it before each write, and after a [`Self::read`], so that earlier resends are not charged to what is new.
     pub fn writing(&mut self) {
         self.written = self.delivery.acknowledged + self.ends.len() as u64;
