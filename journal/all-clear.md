@@ -51,9 +51,11 @@ So of two diversions, 75 s apart, a desk that had been stopped showed only the f
 One for each session would merge a whole day of a proxy. Splitting at each Proved receipt fails because an outage overtakes the claims that wait.
 The cost is more alerts than a watching desk would have raised, if a reporter lost several circuits within a minute.
 
+Two spells on one circuit were still one alert. Each alert now has the numbers of its round trips, and a stopped desk joins only those that adjoin. An outage is signed with the number that was next when it began, so it adjoins its own spell.
+
 ## What is left
 
-- **TCP.** A circuit that stops is reset at once, so that no kernel resends its payload. Nothing can then clear its last round trips. Keeping it open once both kernels have acknowledged all its payload might mend that. It was not built.
+- **TCP.** A circuit that stops while her kernel holds payload is reset, and nothing can then clear its last round trips. [The figures](#over-tcp) are below.
 - On seeds 1000 to 1299, one of 1,800 mobile diversions raised no alert. A stall had stopped her circuit 2 s before, and no new one passed its probes. She was refused throughout, and none of her payload was diverted.
 - The simulator sends only messages. False alerts during an upload were not measured.
 
@@ -69,3 +71,18 @@ A Proved round trip of several cells now puts the next probe off by 300 ms. Thes
 | With probes put off | 0.59 | 0.64 |
 
 The seeds differ by more than the means do, so the size of the gain is not well known.
+
+## Over TCP
+
+Every circuit that stopped was reset, so that her kernel would resend no payload. Now it is reset only if some is unacknowledged. These are false alerts for each reporter-hour.
+
+| A stopped circuit is kept | Wi-Fi | Mobile |
+|---|---|---|
+| Never (the runs above) | 8.6 | About 30 |
+| If replies or reports show that all her payload has arrived | At least 1 on seed 0. It was not counted. | Not run |
+| **Kept:** if her kernel says so, which it is asked at each read | 0.67 on seeds 100 to 102, and at least 1 on seed 0 | 16.4 on seeds 100 to 102 |
+
+Of those 205 alerts, one came from the reporters who send every 2 s, and the rest from those who send ten times a second. So the aim is missed for a busy reporter. The cost is one `getsockopt` for each read.
+
+What is left is probably payload that left between a reply and the report that finds its resend. The next thing to try is to take a message for Unproved in that time, as a strict count does (`is_in_doubt`).
+The report then comes after every acknowledgement. Clearing by a new circuit through the same relays was passed over, since its connection may take another way.

@@ -1,6 +1,7 @@
 //! The alerts that a desk has raised, and handing each to the editor's program.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
@@ -38,6 +39,9 @@ pub struct Alert {
     /// The hash of its circuit's context. Release 0.8.0 kept none.
     #[serde(default)]
     pub circuit: Option<Hash>,
+    /// The numbers of the session's round trips that it is about. An outage has none, but a place among them.
+    #[serde(default)]
+    pub round_trips: Range<u64>,
     /// When the log saved it. The log keeps no finer time.
     pub day: String,
     /// When this desk learned of it, in milliseconds since 1970.
@@ -93,23 +97,24 @@ impl Sighting<'_> {
             stage: Some(u16::from(shift.stage) + 1),
             before_us: Some(shift.before_us),
             during_us: Some(shift.during_us),
-            ..self.alert(id, Cause::Shift, words)
+            ..self.alert(id, Cause::Shift, shift.seqs.clone(), words)
         }
     }
 
     pub fn outage(self, seq: u64) -> Alert {
         let words = "her circuit stopped answering in time, so her round trips were held up";
-        self.alert(Hash::of("alibi alert 3", &(self.context, seq)), Cause::Outage, words.into())
+        self.alert(Hash::of("alibi alert 3", &(self.context, seq)), Cause::Outage, seq..seq, words.into())
     }
 
     pub fn unproved(self, claim: &Claim, reason: Reason, geometry: &Circuits) -> Alert {
         let (context, id) = (self.context, Hash::of("alibi alert 2", &(self.context.session.id(), claim.seq)));
+        let own = claim.seq..claim.seq.saturating_add(1);
         let (cause, what) = match reason {
             Reason::TooSlow | Reason::LegTooSlow => (Cause::Late, "late"),
             Reason::LostCell | Reason::TimedOut => (Cause::Lost, "lost"),
-            _ => return self.alert(id, Cause::Other, format!("a round trip was Unproved, since {reason}")),
+            _ => return self.alert(id, Cause::Other, own, format!("a round trip was Unproved, since {reason}")),
         };
-        let mut alert = self.alert(id, cause, format!("a round trip was {what}, and its circuit did not recover"));
+        let mut alert = self.alert(id, cause, own, format!("a round trip was {what}, and its circuit did not recover"));
         if let (Ok(terms), Ok(times)) = (geometry.terms(context, Borders::current(), &context.policy), claim.measured)
             && let Some((number, ..0)) = terms.tightest(&times)
             && let (Some(ends), (stage, time_us)) = (stages_of(context).get(number), terms.timed(&times)[number])
@@ -121,7 +126,7 @@ impl Sighting<'_> {
         alert
     }
 
-    fn alert(self, id: Hash, cause: Cause, words: String) -> Alert {
+    fn alert(self, id: Hash, cause: Cause, round_trips: Range<u64>, words: String) -> Alert {
         let Self { context, day, sender, seen_ms, is_live } = self;
         Alert {
             id,
@@ -132,6 +137,7 @@ impl Sighting<'_> {
             sender_key: context.session.client,
             bureau: context.endpoint_name.clone(),
             circuit: Some(context.hash()),
+            round_trips,
             day: day.to_string(),
             seen_ms,
             is_live,
@@ -147,7 +153,7 @@ impl Alert {
     /// Whether the editor, who has this one before her, learns nothing from the other.
     ///
     /// The log keeps no time of day, so only a desk that was watching can tell that two were close. One that was not goes by
-    /// circuits, since a client leaves one that stays late. A circuit has a second shift or outage only after it has recovered.
+    /// spells. A circuit has a second shift or outage only after it has recovered.
     fn covers(&self, other: &Self) -> bool {
         let is_close = match (self.is_live, other.is_live) {
             (true, true) => true,
@@ -155,7 +161,7 @@ impl Alert {
                 (_, Cause::Shift) | (Cause::Outage, Cause::Outage) => false,
                 // These say nothing of a circuit, and a command may make one each time that it runs.
                 (Cause::Other, Cause::Other) => true,
-                _ => self.circuit == other.circuit,
+                _ => self.adjoins(other),
             },
             _ => false,
         };
@@ -163,6 +169,12 @@ impl Alert {
             && self.story.as_deref().map(story_key) == other.story.as_deref().map(story_key)
             && is_close
             && self.seen_ms.abs_diff(other.seen_ms) < ONE_ALERT_MS
+    }
+
+    /// Whether both are of one spell: no round trip between them has been Proved or cleared, or gone by another circuit.
+    fn adjoins(&self, other: &Self) -> bool {
+        let (own, theirs) = (&self.round_trips, &other.round_trips);
+        self.circuit == other.circuit && own.start <= theirs.end && theirs.start <= own.end
     }
 
     /// A sender chooses the story's label. So the alert goes only to standard input, and no shell or argument gets any of it.
@@ -180,7 +192,24 @@ impl Alert {
 }
 
 impl Alerts {
-    pub fn is_news(&self, alert: &Alert) -> bool {
+    /// Whether an Unproved round trip must be kept until its all-clear is due. A spell needs all of its own.
+    pub fn may_be_news(&self, alert: &Alert) -> bool {
+        !alert.is_live || self.is_news(alert)
+    }
+
+    /// Takes the Unproved round trips that nothing has cleared. Those that the desk missed are joined into spells.
+    pub fn add_unproved(&mut self, due: Vec<Alert>) {
+        let (live, mut missed): (Vec<_>, Vec<_>) = due.into_iter().partition(|alert| alert.is_live);
+        missed.sort_by_key(|alert| (alert.circuit, alert.round_trips.start));
+        missed.dedup_by(|next, spell| {
+            let goes_on = spell.day == next.day && spell.adjoins(next);
+            spell.round_trips.end = if goes_on { next.round_trips.end } else { spell.round_trips.end };
+            goes_on
+        });
+        missed.into_iter().chain(live).for_each(|alert| _ = self.add(alert));
+    }
+
+    fn is_news(&self, alert: &Alert) -> bool {
         !self.0.iter().any(|kept| kept.alert.id == alert.id || !kept.is_cleared && kept.alert.covers(alert))
     }
 
@@ -222,6 +251,7 @@ mod tests {
             sender_key,
             bureau,
             circuit: None,
+            round_trips: 0..0,
             day,
             seen_ms,
             is_live,
@@ -268,6 +298,21 @@ mod tests {
         use Cause::{Late, Lost, Other, Outage};
         assert_eq!(are_news_when_missed([(Outage, 1, "a"), (Lost, 1, "a"), (Late, 1, "a")]), [true, false, false]);
         assert_eq!(are_news_when_missed([(Other, 1, "a"), (Other, 2, "a"), (Late, 3, "a")]), [true, false, true]);
+    }
+
+    #[test]
+    fn each_spell_of_one_circuit_that_a_desk_missed_makes_one_alert_in_whatever_order_it_was_saved() {
+        let missed = |cause, round_trips: Range<u64>| {
+            let id = round_trips.start as u8 + if cause == Cause::Outage { 100 } else { 0 };
+            Alert { is_live: false, cause, circuit: Some(Hash::ZERO), round_trips, ..alert(id, 1, 0) }
+        };
+        let mut alerts = Alerts::default();
+        alerts.add(missed(Cause::Outage, 23..23));
+        let due = [5, 7, 6, 9, 10, 22, 20, 21].map(|seq| missed(Cause::Late, seq..seq + 1));
+        assert!(due.iter().all(|alert| alerts.may_be_news(alert)));
+        alerts.add_unproved(due.into());
+        let spells = Vec::from_iter(alerts.0.iter().rev().map(|kept| kept.alert.round_trips.clone()));
+        assert_eq!(spells, [23..23, 5..8, 9..11]);
     }
 
     #[test]

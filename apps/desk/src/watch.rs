@@ -198,7 +198,7 @@ impl Watch {
                     Sign::Unproved(receipts) => receipts.iter().for_each(|(claim, reason)| {
                         let id = ClaimId { session: context.session.id(), seq: claim.seq };
                         let alert = Some(seen.unproved(claim, *reason, &self.geometry));
-                        if let Some(alert) = alert.filter(|alert| kept.alerts.is_news(alert)) {
+                        if let Some(alert) = alert.filter(|alert| kept.alerts.may_be_news(alert)) {
                             kept.suspense.unproved(shard, id, now_ms, alert);
                         }
                     }),
@@ -229,7 +229,9 @@ impl Watch {
     fn raise_due(&self, shard: Option<u16>, asked_ms: u64) {
         let is_changed = self.state.send_if_modified(|State { kept, .. }| {
             let due = kept.suspense.take_due(shard, asked_ms);
-            due.into_iter().map(|alert| kept.alerts.add(alert)).count() > 0
+            let has_any = !due.is_empty();
+            kept.alerts.add_unproved(due);
+            has_any
         });
         if is_changed {
             self.save();
