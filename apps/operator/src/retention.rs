@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 use alibi_base::{BadInput, PublicKey};
 use alibi_directory::retention::{Body, Entry, Ledger, Prune, Reach};
 use alibi_log::calls::{Followed, GetLegacy, GiveCut, HeldSessions, IdleHolds, Refusal, Reply, Retain, Retained};
+use alibi_log::released::Hold;
 use alibi_log::{Filter, Pruned, with_eve};
 use alibi_records::receipts::{Day, SessionId};
 use alibi_records::roster::Role;
@@ -202,6 +203,11 @@ impl Retention<'_> {
             let closed = "the directory may have lost a hold, and takes no prune until you have repeated any that `alibi \
                           retention show` lacks, and run `alibi admin confirm-members`";
             ensure!(!self.session.directory.is_closed().await.context(crate::session::UNREAD)?, closed);
+            ensure!(
+                ledger.holds().all(|(_, name, _)| name != Hold::STAND_IN),
+                "a restore may have lost a hold, so nothing is pruned until you have repeated any that `alibi retention \
+                 show` lacks, and run `alibi retention release lost-holds`"
+            );
             let (keeps, undated) = self.keeps(&ledger, before).await?;
             if self.enter(Body::Prune(Prune { by, date, reach: reach.clone(), keeps }), &ledger).await? {
                 let note = |name| {

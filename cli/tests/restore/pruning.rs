@@ -133,3 +133,13 @@ fn data_that_a_restore_set_aside_stays_if_it_is_damaged_and_status_names_it() {
     assert_eq!(Vec::from_iter(aside.iter().map(|data| data.exists())), [true, false, false]);
     network.await_status(&named);
 }
+
+#[test]
+fn a_prune_fails_while_the_stand_in_for_lost_holds_keeps_everything() {
+    let network = Network::start();
+    network.run(&["retention", "hold", "lost-holds", "--story", "any", "--unseen"]).ok();
+    let prune = || network.run(&["retention", "prune", "--keep-days", "1"]);
+    prune().fails(1, "release lost-holds");
+    network.run(&["retention", "release", "lost-holds"]).ok();
+    prune().ok();
+}
