@@ -122,7 +122,7 @@ pub(crate) fn stop(for_ms: u16) {
     SKEWED.store(true, Ordering::Release);
 }
 
-/// Has this process's stamps show a suspend. Only the lab calls it.
+/// Has this process's stamps show a suspend that its clocks have not counted.
 pub fn note_suspend(asleep_ns: u64) {
     SUSPENDS.asleep_ns.fetch_add(asleep_ns, Ordering::Release);
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use alibi_base::{PublicKey, codec};
+use alibi_base::{PublicKey, wire};
 use alibi_directory::Follower;
 use alibi_directory::desk::{AskInbox, GetMasthead};
 use alibi_inbox::Name;
@@ -25,7 +25,7 @@ pub async fn masthead(directory: Follower, call: GetMasthead) -> Reply {
     if check_story(&call.story).is_err() {
         return Reply::Failed(Failure::Malformed);
     }
-    match directory.masthead(&call).await.ok().flatten().map(|signed| codec::encode(&signed)) {
+    match directory.masthead(&call).await.ok().flatten().map(|signed| wire::write(&signed)) {
         Some(body) if body.len() <= MAX_BODY_BYTES => Reply::Body(body),
         Some(_) => Reply::Failed(Failure::ReplyTooLarge),
         None => Reply::Failed(Failure::NoDirectory),
@@ -38,7 +38,7 @@ pub async fn bureaus(directory: Follower) -> Reply {
     let view = directory.view();
     let instances = view.roster.nodes().filter(|node| matches!(node.role, Role::Endpoint { .. }));
     let placed = instances.filter_map(|node| Some((&node.name, view.roster.surveyed(&node.key)?)));
-    Reply::Body(codec::encode(&(Vec::<(_, alibi_proof::Disc)>::from_iter(placed), disowned)))
+    Reply::Body(wire::write(&(Vec::<(_, alibi_proof::Disc)>::from_iter(placed), disowned)))
 }
 
 /// `None` if she must ask again.

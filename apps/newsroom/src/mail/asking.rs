@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use alibi_base::codec;
+use alibi_base::wire;
 use alibi_protocol::mail::{self, Answer, Ask, Held, MAX_ANSWER_BYTES, Search};
 use alibi_protocol::service::{Failure, Reply, Request, UPLOAD_PORT};
 use alibi_protocol::upload::{UploadId, frame};
@@ -76,7 +76,7 @@ pub async fn masthead(line: &Line, reporter: &Reporter, story: &str) -> anyhow::
         Reply::Failed(why) => return Err(why).context("cannot learn who edits the story"),
         reply => reply,
     };
-    let checked = codec::decode::<Keyring>(reply.cargo()).ok().and_then(|keyring| {
+    let checked = wire::read::<Keyring>(reply.cargo()).ok().and_then(|keyring| {
         let (masthead, holders) = keyring.verify(&reporter.network, &reporter.identity.public(), story)?;
         let masthead = masthead.clone();
         (masthead.nonce == nonce).then_some(Editors { keyring, masthead, holders })

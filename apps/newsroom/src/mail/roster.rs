@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use alibi_base::codec;
+use alibi_base::wire;
 use alibi_proof::{Borders, Disc, Policy};
 use alibi_protocol::service::{Reply, Request};
 use alibi_records::Disowned;
@@ -58,7 +58,7 @@ impl Roster {
 pub async fn ask(line: &Line) -> anyhow::Result<Roster> {
     match line.call(Request::Bureaus).await? {
         Reply::Failed(why) => Err(why.into()),
-        reply => codec::decode(reply.cargo()).map_err(anyhow::Error::from),
+        reply => wire::read(reply.cargo()).map_err(anyhow::Error::from),
     }
     .context("cannot learn which bureaus the network has")
 }
