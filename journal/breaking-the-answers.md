@@ -29,7 +29,7 @@ An audit passes then too, but fails once that bureau is heard. The desk took its
 | NOT KNOWN while any bureau is silent | One dead instance would stop every proof of never-twice, and for good if its disk is lost. The fault that it guards against is beyond what the witnesses are trusted for. |
 | **The word counts the silent bureaus** | Chosen. Such a proof of never-twice says so, is asked for again at each fetch, and gives way to a loss. |
 
-The sender's own verdict is not asked again, so it keeps this limit.
+The sender's own verdict was not asked again. The first option [has since replaced this one](a-silent-bureau.md).
 
 ## Wrong guesses
 

@@ -142,6 +142,7 @@ impl Editor {
             tally.fault(Fault::NewWitnesses, || format!("the operator founded a new set on {}", forgotten.to));
         }
         let (losses, unheard_bureaus) = self.shards.losses(with_eve).await?;
+        tally.unheard(unheard_bureaus);
         for (shard, loss) in losses {
             tally.fault(Fault::Restored, || format!("shard {shard}: {loss}"));
         }
@@ -166,7 +167,7 @@ impl Editor {
                 }
             }
         }
-        let mut report = Report { unheard_bureaus, ..tally.report() };
+        let mut report = tally.report();
         report.disowned_by = (report.disowned() + report.doubtful() > 0).then(|| self.disowned.clone());
         Ok(report)
     }

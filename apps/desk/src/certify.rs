@@ -8,7 +8,7 @@ use alibi_log::calls::{Latest, Refusal};
 use alibi_log::{Locate, Shards, Vouch};
 use alibi_records::Network;
 use alibi_records::footing::Footing;
-use alibi_records::receipts::{Attempts, Checkpoint, Doubt, ItemMark};
+use alibi_records::receipts::{Attempts, Checkpoint, ItemMark};
 use alibi_records::word::Word;
 use alibi_verify::{Certificate, Listing};
 use anyhow::{Context, ensure};
@@ -82,7 +82,7 @@ impl<'a> Certifier<'a> {
                 self.ask(listing, folder).await.inspect_err(|_| self.has_failed.store(true, Relaxed))?
         {
             let fuller = word.as_ref().filter(|word| shows_more(word, &newer));
-            if fuller.is_some_and(|word| !shows_more(&newer, word) && !overturns(&newer, word)) {
+            if fuller.is_some_and(|word| !shows_more(&newer, word)) {
                 break;
             }
             let certificate = self.footing(&newer).await.into_iter().fold(certificate, Certificate::with);
@@ -131,12 +131,8 @@ impl<'a> Certifier<'a> {
 }
 
 fn is_final(word: &Word) -> bool {
-    word.attempts.is_counted() && !word.is_provisional() || word.given_on.0.saturating_sub(word.last_day.0) > OPEN_DAYS
-}
-
-/// Whether the loss in a newer word may be one that only a silent bureau knew of when the other was given.
-fn overturns(newer: &Word, kept: &Word) -> bool {
-    kept.is_provisional() && newer.attempts.doubt == Some(Doubt::Loss)
+    let is_old = word.given_on.0.saturating_sub(word.last_day.0) > OPEN_DAYS;
+    word.attempts.is_counted() || is_old && !word.attempts.awaits_a_bureau()
 }
 
 /// Whether `one` shows anything that `other` does not. A later word may show less, after a prune, a loss or a revocation.
@@ -163,7 +159,7 @@ fn word_of(certificate: &Certificate, folder: &Folder) -> Option<Word> {
 #[cfg(test)]
 mod tests {
     use alibi_base::PublicKey;
-    use alibi_records::receipts::{Day, ItemTag};
+    use alibi_records::receipts::{Day, Doubt, ItemTag};
 
     use super::*;
 
@@ -178,7 +174,6 @@ mod tests {
             given_on: Day(2),
             policy: Default::default(),
             since: Day(1),
-            silent_bureaus: 0,
             attempts,
             circuits: Vec::new(),
             left_out: 0,
@@ -187,15 +182,12 @@ mod tests {
     }
 
     #[test]
-    fn a_proof_of_never_twice_that_a_silent_bureau_could_overturn_is_asked_for_again_and_yields_to_a_loss() {
-        let whole = word(Attempts { sessions: 1, proved: 5, ..Attempts::default() }, None);
-        let after = |doubt| word(whole.attempts.doubting(doubt), None);
-        for (never_twice, silent_bureaus, is_open) in [(true, 1, true), (true, 0, false), (false, 1, false)] {
-            let mut kept = Word { silent_bureaus, ..whole.clone() };
-            kept.policy.never_twice = never_twice;
-            assert_eq!((!is_final(&kept), overturns(&after(Doubt::Loss), &kept)), (is_open, is_open));
-            assert!(!overturns(&after(Doubt::Pruned), &kept));
-        }
+    fn a_word_that_awaits_a_bureau_is_asked_for_again_however_old_and_replaces_no_proof() {
+        let whole = Attempts { sessions: 1, proved: 5, ..Attempts::default() };
+        let [proved, unheard, lost] = [whole, whole.doubting(Doubt::Unheard), whole.doubting(Doubt::Loss)]
+            .map(|attempts| Word { given_on: Day(999), ..word(attempts, None) });
+        assert_eq!([&proved, &unheard, &lost].map(is_final), [true, false, true]);
+        assert!(shows_more(&proved, &unheard) && !shows_more(&unheard, &proved) && !shows_more(&unheard, &lost));
     }
 
     #[test]

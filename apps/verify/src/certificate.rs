@@ -248,9 +248,6 @@ impl fmt::Display for Certified<'_> {
         if let Some(doubt) = attempts.doubt.filter(|_| !attempts.is_exposed) {
             writeln!(f, "           That is because {doubt}")?;
         }
-        if self.word.is_provisional() {
-            writeln!(f, "           A bureau was silent then, and may yet show that the log has lost an attempt")?;
-        }
         for Worst { way, receipts, slowest, .. } in &self.word.circuits {
             let (timing, link) = (way.timing.name(), if way.link == Link::Tcp { ", over TCP" } else { "" });
             writeln!(

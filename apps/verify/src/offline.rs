@@ -392,13 +392,14 @@ impl Opened {
         Some(Ok(()))
     }
 
-    fn close(self, disowned: Option<&Disowned>) -> Result<Sealed, &'static str> {
+    fn close(mut self, disowned: Option<&Disowned>) -> Result<Sealed, &'static str> {
         let (by, Summary { report: mut stated, .. }) =
             self.sealed_by.zip(self.summary).ok_or("the bundle is cut short")?;
         let permit = self.permit.or(self.later_permit);
         if permit.as_ref().is_some_and(|permit| permit.editor != by) {
             return Err("the bundle was not sealed by the editor who read its receipts");
         }
+        self.tally.unheard(stated.unheard_bureaus.clone());
         let mut report = self.tally.report();
         // The rest follows from these, by rules and borders that a later release may make stricter.
         let figures = |report: &Report| {
@@ -431,7 +432,7 @@ impl Opened {
             report.items_with_content_proved = 0;
         }
         // It keeps every other fault that it was sealed with. Some were seen at the log, and the receipts cannot show them.
-        (report.shifts, report.unheard_bureaus) = (stated.shifts, stated.unheard_bureaus);
+        report.shifts = stated.shifts;
         stated.faults.into_iter().for_each(|(fault, found)| _ = report.faults.entry(fault).or_insert(found));
         Ok(Sealed { by, editor_on: permit.map(|permit| permit.day), fingerprint: self.chain.hash(), report })
     }

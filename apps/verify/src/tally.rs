@@ -75,6 +75,11 @@ impl Tally {
         Self { report, assessor, worst, rises_us, all_avoided, sessions, awaited_stories, awaited_reporters }
     }
 
+    /// Takes the bureaus that could not be asked whether the log has lost anything.
+    pub fn unheard(&mut self, bureaus: BTreeSet<String>) {
+        self.report.unheard_bureaus = bureaus;
+    }
+
     /// Makes it a fault if a story or reporter that the filter names has no receipt, as a misspelt one has none.
     pub fn expect(&mut self, filter: &Filter) {
         self.awaited_stories = filter.stories.clone().unwrap_or_default();
@@ -274,6 +279,7 @@ impl Tally {
             let (content, has_proof) = items.entry(item).or_insert((Content::Proved, false));
             // An earlier attempt may lie before the days that were read.
             *content = session.content().given(report.scope.from <= session.first_day).min(*content);
+            *content = content.given(report.unheard_bureaus.is_empty() || !session.needs_every_receipt);
             *has_proof |= session.receipts.counts().any(|(kind, _)| kind.is_proved);
         }
         let is_proved = |(content, has_proof): &&(Content, bool)| content.given(*has_proof && is_log_whole).is_proved();

@@ -41,6 +41,8 @@ pub struct Network {
     /// The build that the next command or node runs.
     pub program: PathBuf,
     pub environment: Environment,
+    /// Where its nodes and reporters are.
+    pub place: &'static str,
     running: BTreeMap<String, Child>,
     folder: tempfile::TempDir,
     repeats: AtomicUsize,
@@ -152,6 +154,7 @@ impl Network {
             ip,
             program,
             environment,
+            place: PLACE,
             running: BTreeMap::new(),
             folder: tempfile::tempdir().unwrap(),
             repeats: 0.into(),
@@ -161,13 +164,13 @@ impl Network {
 
     /// Founds the network, and starts its nodes and volunteers.
     pub fn found(self, services: &str) -> Self {
-        let (ip, mut network) = (self.ip, self);
+        let (ip, place, mut network) = (self.ip, self.place, self);
         let addresses = |ports: [u16; 3]| ports.map(|port| format!("{ip}:{port}"));
         let (directory, log) = (addresses(DIRECTORY_PORTS), addresses(LOG_PORTS));
         let layout = format!(
             "name = \"test\"\ndirectory = {directory:?}\nlog_shards = [{log:?}]\nplanners = [\"{ip}:7200\"]\n\
-             [[landmark]]\nsteady = true\nname = \"tower\"\naddress = \"{ip}:7300\"\nplace = \"{PLACE}\"\n\
-             [[endpoint]]\nsteady = true\nname = \"{BUREAU}\"\naddress = \"{ip}:7400\"\nplace = \"{PLACE}\"\n{services}\n"
+             [[landmark]]\nsteady = true\nname = \"tower\"\naddress = \"{ip}:7300\"\nplace = \"{place}\"\n\
+             [[endpoint]]\nsteady = true\nname = \"{BUREAU}\"\naddress = \"{ip}:7400\"\nplace = \"{place}\"\n{services}\n"
         );
         fs::write(network.path("layout.toml"), layout).unwrap();
         let told = network.run(&["init", "layout.toml"]).ok();
@@ -189,7 +192,7 @@ impl Network {
 
     pub fn start_volunteer(&mut self, number: u16) {
         let (name, listen) = (format!("volunteer-{number}"), self.address(7500 + number));
-        let options = ["--network", "alibi-network/network.toml", "--place", PLACE, "--rate-mbit", "1000"];
+        let options = ["--network", "alibi-network/network.toml", "--place", self.place, "--rate-mbit", "1000"];
         self.spawn(&name, &[&["relay", "--home", &name, "--listen", &listen], &options[..]].concat());
     }
 
@@ -331,7 +334,7 @@ impl Network {
 
     /// Makes a reporter whose home is `name`, who is in [`PLACE`] and sends to [`BUREAU`], never through [`FAR`].
     pub fn join(&self, name: &str) {
-        let join = ["join", &self.invite(name), "--home", name, "--at", PLACE, "--bureau", BUREAU, "--never", FAR];
+        let join = ["join", &self.invite(name), "--home", name, "--at", self.place, "--bureau", BUREAU, "--never", FAR];
         stalls::outlast(|| self.run(&join)).0.ok();
     }
 

@@ -22,6 +22,7 @@ mod restarting;
 mod strays;
 #[path = "../outages/switch.rs"]
 mod switch;
+mod twice;
 mod unheard;
 mod witnessed;
 

@@ -35,8 +35,6 @@ pub struct Word {
     pub policy: Policy,
     /// Its verdict heeds every loss that the log has on record from this day on.
     pub since: Day,
-    /// The bureaus that could not be asked whether the log has lost anything.
-    pub silent_bureaus: u64,
     pub attempts: Attempts,
     /// Those of the Proved round trips, the one with the least time to spare first.
     pub circuits: Vec<Worst>,
@@ -130,11 +128,6 @@ impl Word {
 
     pub fn content(&self) -> Content {
         self.attempts.content()
-    }
-
-    /// Whether a silent bureau may yet show that the log has lost an attempt which would change the verdict.
-    pub fn is_provisional(&self) -> bool {
-        self.policy.never_twice && self.silent_bureaus > 0 && self.content().is_proved()
     }
 
     pub fn grounds(&self) -> Grounds {

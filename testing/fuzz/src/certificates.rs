@@ -38,7 +38,6 @@ static GENUINE: LazyLock<(Network, Certificate)> = LazyLock::new(|| {
         given_on: Day(1),
         policy: Policy::new("CN".parse().ok(), false),
         since: Day(0),
-        silent_bureaus: 0,
         attempts: Attempts { sessions: 1, proved: 1, ..Attempts::default() },
         circuits: vec![Worst::of_one(way, Timings::summed(&[9_000]), 0)],
         left_out: 0,

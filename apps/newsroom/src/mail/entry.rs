@@ -97,7 +97,7 @@ pub enum State {
     Stored {
         bureau: String,
         facts: Facts,
-        /// `None` until the log has said, which it has unless it was down, or an earlier release sent the item.
+        /// `None` until the log has said, which it has unless it or a bureau was down, or an earlier release sent the item.
         #[serde(skip_serializing_if = "Option::is_none")]
         support: Option<Support>,
         /// `None` until an editor is known to have it.

@@ -458,7 +458,8 @@ impl<'a> Outbox<'a> {
                 // The log may have lost or pruned the very receipt that she saw.
                 let is_exposed = attempts.is_exposed || attempts.is_partial && facts.content == Content::NotProved;
                 *facts = Facts::of(&Attempts { is_exposed, ..attempts }, grounds.speed);
-                *support = Some(Support { proved_round_trips: attempts.proved, grounds });
+                *support =
+                    (!attempts.awaits_a_bureau()).then_some(Support { proved_round_trips: attempts.proved, grounds });
             }
         })?;
         Ok(entry.item().clone())

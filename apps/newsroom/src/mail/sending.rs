@@ -198,12 +198,12 @@ impl<H: Host> Attempt<'_, H> {
         self.entry.note_checked();
         let (is_closed, earlier) = (closed.is_ok(), earlier.as_ref());
         let facts = facts(&upload.count(&tally, is_closed, earlier), is_closed);
-        // A verdict that waits for her last receipts is asked for again.
-        let support =
-            earlier.filter(|_| is_closed || facts.content_proved).map(|Earlier { attempts, grounds, .. }| Support {
-                proved_round_trips: tally.proved.trips + attempts.proved,
-                grounds: grounds.clone(),
-            });
+        // A verdict that waits for her last receipts, or for a bureau, is asked for again.
+        let is_final = |it: &&Earlier| (is_closed || facts.content_proved) && !it.attempts.awaits_a_bureau();
+        let support = earlier.filter(is_final).map(|Earlier { attempts, grounds, .. }| Support {
+            proved_round_trips: tally.proved.trips + attempts.proved,
+            grounds: grounds.clone(),
+        });
         self.entry.change(|item| {
             item.state = State::Stored { bureau: bureau.clone(), facts, support, keeping: None };
             item.stored_as = stored_as;

@@ -60,7 +60,6 @@ fn word() -> Word {
         given_on: Day(12),
         policy: Policy::new(["CN".parse().unwrap()], false),
         since: Day(0),
-        silent_bureaus: 0,
         attempts: Attempts { sessions: 1, proved: 2, unproved: 4, ..Attempts::default() },
         circuits: vec![worst],
         left_out: 0,
@@ -247,7 +246,7 @@ fn released(
     json["certificate"] = 1.into();
     json["log"]["signature"] =
         serde_json::json!(key(1).sign("alibi word on an item 1", &alibi_base::codec::encode(&signed)));
-    json["log"]["word"].as_object_mut().unwrap().retain(|field, _| field != "since" && field != "silent_bureaus");
+    json["log"]["word"].as_object_mut().unwrap().retain(|field, _| field != "since");
     json["log"]["word"]["content_proved"] = content_proved.into();
     json["log"]["word"]["attempts"] = serde_json::json!({
         "sessions": 1, "unclosed": unclosed, "lost": 0, "proved": proved, "unproved": 4, "missing": missing,

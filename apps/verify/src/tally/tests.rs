@@ -156,6 +156,23 @@ fn a_fault_that_another_tally_found_keeps_its_whole_count() {
 }
 
 #[test]
+fn an_audit_that_could_not_ask_a_bureau_calls_no_content_proved_that_a_lost_attempt_could_have_exposed() {
+    let proved = |first_day: Option<Day>| {
+        let mut context = context(STAGES);
+        (context.session.item, context.session.first_day) = (Some(ItemTag([1; 16])), first_day);
+        context.policy = never("CN");
+        let (circuit, mut tally) = (Circuits::default().add(&context).unwrap(), Tally::new(Question::default()));
+        let measured = Ok(Timings::summed(&[3_000, 30_000, 6_000]).into());
+        let claim = Claim { seq: 0, snapshot: SnapshotId { number: 1, hash: None }, lease_age_ms: 0, measured };
+        tally.receipt(&circuit, Day(9), &claim, Verdict::FORGED, None);
+        tally.opening_or_closing(&circuit, &Body::Close { count: 1 });
+        tally.unheard(["paris".into()].into());
+        tally.report().items_with_content_proved
+    };
+    assert_eq!([Some(Day(8)), None].map(proved), [1, 0]);
+}
+
+#[test]
 fn an_item_has_its_content_proved_only_in_an_audit_that_reaches_back_to_its_first_day() {
     let proved = |(from, first_day, count): (Option<u16>, Option<u16>, Option<u64>)| {
         let mut context = context(STAGES);

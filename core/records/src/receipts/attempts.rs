@@ -47,6 +47,9 @@ pub enum Doubt {
     NoProof,
     #[error("an attempt under never-twice, or by a release up to 0.8.0, lacks its closing count or a receipt")]
     Uncounted,
+    /// It passes once that bureau is heard.
+    #[error("a bureau does not answer, and may know of an attempt that the log has lost")]
+    Unheard,
 }
 
 /// Whether all of an item's content went by Proved round trips. The worst is first, so the least of its parts' is the whole's.
@@ -115,8 +118,13 @@ impl Attempts {
 
     #[must_use]
     pub fn doubting(self, doubt: Doubt) -> Self {
-        let is_partial = self.is_partial || matches!(doubt, Doubt::Loss | Doubt::Pruned);
+        let is_partial = self.is_partial || matches!(doubt, Doubt::Loss | Doubt::Pruned | Doubt::Unheard);
         Self { is_partial, doubt: Some(self.doubt.map_or(doubt, |own| own.min(doubt))), ..self }
+    }
+
+    /// Whether the same question may get a better answer, although no receipt is added.
+    pub fn awaits_a_bureau(&self) -> bool {
+        self.doubt == Some(Doubt::Unheard)
     }
 
     /// Of what they carried.

@@ -85,7 +85,6 @@ impl From<Word> for super::Word {
             given_on,
             policy,
             since,
-            silent_bureaus: 0,
             attempts,
             circuits,
             left_out,

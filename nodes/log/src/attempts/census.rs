@@ -43,7 +43,8 @@ struct Check {
     pinned: Vec<Pinned>,
     /// The last day of which the log may lack receipts.
     lacks_until: Option<Day>,
-    silent_bureaus: u64,
+    /// Whether an endpoint that has served since `from` could not be asked about that.
+    has_unheard: bool,
 }
 
 impl Census {
@@ -56,12 +57,12 @@ impl Census {
         let (stored, mut since) = (Instant::now().checked_sub(age).unwrap_or_else(Instant::now), first_day);
         let take = async {
             loop {
-                let Check { shards, pinned, lacks_until, silent_bureaus, .. } = &*self.check(since, stored).await?;
-                let find =
-                    async |it: &Pinned| shards.read(it.shard, &FindAttempts { client, item, whole: it.tree }).await;
-                let mut trace = Trace::since(since, *lacks_until >= Some(since));
-                trace.silent_bureaus = *silent_bureaus;
-                try_join_all(pinned.iter().map(find)).await?.into_iter().for_each(|shards| trace.add(shards));
+                let shared = self.check(since, stored).await?;
+                let mut trace = shared.trace(client, item, since).await?;
+                // An endpoint that left before this item's first day knows nothing of it.
+                if shared.from < since && trace.total().awaits_a_bureau() {
+                    trace = self.examine(since).await?.trace(client, item, since).await?;
+                }
                 // The log's date may have gone back since it took an opening.
                 match trace.evidence.days {
                     Some((first, _)) if first < since => since = first,
@@ -80,13 +81,26 @@ impl Census {
             return Ok(check.clone());
         }
         let from = from.min(Day(self.earliest.swap(u16::MAX, Relaxed)));
+        Ok(latest.insert(self.examine(from).await?.into()).clone())
+    }
+
+    async fn examine(&self, from: Day) -> anyhow::Result<Check> {
         let (begun, home) = (Instant::now(), self.home.clone());
         let network = spawn_blocking(move || Network::of(&home)).await??;
         let shards = Shards::for_node(&self.node, network, &self.witnesses, &self.directory).await?;
         let pinned = shards.pin().await?;
         let (losses, silent) = shards.losses(Losses { from: Some(from), to: None }).await?;
         let lacks_until = losses.into_iter().map(|(_, loss)| loss).chain(shards.forgotten()).map(|loss| loss.to).max();
-        let silent_bureaus = silent.len() as u64;
-        Ok(latest.insert(Arc::new(Check { begun, from, shards, pinned, lacks_until, silent_bureaus })).clone())
+        Ok(Check { begun, from, shards, pinned, lacks_until, has_unheard: !silent.is_empty() })
+    }
+}
+
+impl Check {
+    async fn trace(&self, client: PublicKey, item: ItemTag, since: Day) -> anyhow::Result<Trace> {
+        let find = async |it: &Pinned| self.shards.read(it.shard, &FindAttempts { client, item, whole: it.tree }).await;
+        let mut trace = Trace::since(since, self.lacks_until >= Some(since));
+        trace.has_unheard = self.has_unheard;
+        try_join_all(self.pinned.iter().map(find)).await?.into_iter().for_each(|shards| trace.add(shards));
+        Ok(trace)
     }
 }

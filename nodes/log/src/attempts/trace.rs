@@ -23,8 +23,8 @@ pub struct Trace {
     found: Attempts,
     /// The day from which losses were looked for.
     pub(super) since: Day,
-    /// Those that could not be asked about that.
-    pub(super) silent_bureaus: u64,
+    /// Whether an endpoint could not be asked about that. It may be the only node that has not gone back.
+    pub(super) has_unheard: bool,
     pub(super) evidence: Evidence,
 }
 
@@ -123,8 +123,15 @@ impl Trace {
                 .values()
                 .any(|it| it.needs_every_receipt && it.missing() != Some(0))
                 .then_some(Doubt::Uncounted),
+            (self.has_unheard && self.needs_every_attempt()).then_some(Doubt::Unheard),
         ];
         doubts.into_iter().flatten().fold(total, Attempts::doubting)
+    }
+
+    /// Whether an attempt that the log has lost may have exposed content. The terms cover a session that is left out.
+    fn needs_every_attempt(&self) -> bool {
+        self.evidence.terms.iter().any(|(_, policy)| policy.never_twice)
+            || self.sessions.values().any(|it| it.needs_every_receipt)
     }
 
     /// Wherever the verdict is in doubt, so is which anchors timed the item.
@@ -217,6 +224,17 @@ mod tests {
         add(&mut mixed, 2, false, &[(3, true)], None);
         assert!(mixed.total().content().is_proved());
         assert_eq!(one(false, &[(u64::MAX, true)], Some(1)).total().unclosed, 1);
+    }
+
+    #[test]
+    fn a_silent_bureau_leaves_in_doubt_only_an_item_whose_lost_attempt_could_have_exposed_it() {
+        let doubt = |trace| Trace { has_unheard: true, ..trace }.total().doubt;
+        let whole = |needs_all| one(needs_all, &[(0, true)], Some(1));
+        assert_eq!([false, true].map(whole).map(doubt), [None, Some(Doubt::Unheard)]);
+        let mut running = whole(true);
+        running.evidence.terms.push((None, alibi_proof::Policy::new([], true)));
+        running.leave_out(SessionId(1u128.to_le_bytes()));
+        assert_eq!(doubt(running), Some(Doubt::Unheard));
     }
 
     #[test]

@@ -70,7 +70,6 @@ impl Census {
             last_day,
             policy,
             since: trace.since,
-            silent_bureaus: trace.silent_bureaus,
             attempts,
             circuits,
             left_out,
