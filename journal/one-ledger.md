@@ -33,3 +33,13 @@ A held segment's other receipts stay on the disks, hidden, until the hold ends; 
 | A salvage of a backup that had lost its folder `archive` said that there was nothing to take back. | It fails, and names the days. |
 
 The seeded model had its own copy of the rule for holds with dates, which left out lost days. One test passed only by that copy. Both now call the shard's own functions.
+
+**What was mended later.**
+
+| Fault | Mend |
+|---|---|
+| A test expected a loss after a prune and a restore, and once got a passing audit. | The audit was right. The shard had been stopped before it swept the stores, so the restore adopted the pruned objects too, hid their receipts, and reached the witnessed tree. Two tests now fix that order each way. |
+| A hold with only dates became a keep of everything at the upgrade, so no converted prune covered a lost segment. | The conversion asks the shards which sessions the hold follows, as a prune does. It has room for 1,000, since each old prune repeats them. |
+| A salvage under a later hold brought back a segment that 0.8.0 had deleted. | The tree keeps a deleted segment's tiles, so the very same one is known again. A restore from an older copy has no such tree, and a copy with only its start has another last tile. Those are left. |
+
+A lost segment with the day and first leaf of a kept one still comes back. A segment with no stamp has nothing else that a ledger could name, and sparing neither would hide what 0.8.0 served.

@@ -27,6 +27,26 @@ So either every old export fails, or a forger names a smaller tree. The replicas
 
 `network.toml` names a last day in its place, since each receipt and certificate signs its day. A retired key can still forge the past, so `verify` says when only such a key vouches, and a fetch renews the certificate.
 
-## What it leaves
+## One change shuts a copy out of the log
 
-A copy of the folder has the spares that the change puts to use, every node's key, and the archive's. The runbook says what to do of each. Retired keys of the directory are not limited.
+The spare was the hole: it is listed ahead so that nobody needs a new file, and so every copy of the folder has it. After one change a copy signed as the log and opened new backups.
+Reporters turned out never to check the log's key. Only editors and outsiders do, so only the directory's key needs a spare.
+
+| Option | Why not |
+|---|---|
+| Keep the spare's secret out of the folder | Whoever ran the network had that place too. Anything that an old file accepts, an old folder can sign. |
+| Sign with both the spare and a new key | Only checkpoints can carry two signatures. Permits, certificates and records of prunes have one. |
+| A new key, and every editor needs the file at once | Her fetches and audits would stop after each change, which 0.8.0's did not. |
+| **The succession names a new key of the log's** | Chosen. A reader gets it with the list of shards, at no further call, and writes it into her file, which retires the old one there too. |
+
+The key is worked out from the operator's new one, so a change that is cut short needs no further mark. It is listed twice, because "in use" has always meant the last but one, and "may write a register" the last two.
+
+**Retired keys.** A last day stopped forgeries of the future only, and `verify` exited 0 on a backdated one. Nothing in a file shows when it was signed, and a cosigner would sign the forger's extension of the tree as readily.
+So `verify` now fails it, and the reader who knows that her file is older says so with `--trust-retired`. The permit counts too: with a retired key's, anybody could seal a bundle as an editor. The cost falls on exports of days that have since been pruned, which cannot be renewed.
+
+**The archive.** Adoption already let an object have a key of its own, so a change of key is one command that notes the old key for each object. The command carries the signing key's place in `network.toml`.
+"Any key that is new to the shard" would have let a replica that slept through two changes bring the middle one back. Sealing old objects again was passed over: it rewrites the whole archive, and he may have copied it already.
+
+**Nodes' keys.** An anchor's key is its name in snapshots and surveys, and a replica's is its seat, so none can change in place. The commands that replace a node were enough. What lacked was knowing which were left, so `status` names them, and a test replaces all ten nodes of a running network.
+
+**Left.** The directory's key still takes a second change, since a reporter needs it before she can ask anybody for a succession.

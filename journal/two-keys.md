@@ -39,3 +39,8 @@ Keys of one name count once. The usual reason for two is a lost laptop whose key
 
 A story with one key now costs its reporters a session for each `post` and `outbox`, to ask after what they keep. It was not timed.
 A kept item that the stores lose goes again. One that the bureau removed on purpose must not, so the inbox now tells the two apart.
+
+## A revoked editor's spare
+
+A spare that was still in her folder could list her stories' later items. Revoking it with her was the first plan. But a restore can lose the word that a spare has left, after senders have dropped their copies for its sake, and no command enrols a revoked editor's spare again.
+So it stays enrolled and loses its stories, which `admin stories` can give back.

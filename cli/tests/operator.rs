@@ -229,7 +229,7 @@ fn receipts_outlive_new_keys_a_rolling_restart_and_a_restore() {
     }
     network.prove("reporter", "harbour", "second");
     assert_eq!(audited(&network, "harbour"), 2);
-    network.run(&["verify", "old.jsonl", "--network", "alibi-network/network.toml"]).ok();
+    network.run(&["verify", "old.jsonl", "--network", "alibi-network/network.toml", "--trust-retired"]).ok();
 
     network.run(&["admin", "backup", "backup"]).ok();
     for name in &nodes {

@@ -88,7 +88,12 @@ impl Editor {
         let shards = Shards::find_within(&network, &identity, DIRECTORY_PATIENCE).await?;
         let disowned = shards.directory.call_any(&GetDisowned, DIRECTORY_PATIENCE).await;
         let disowned = disowned.context("cannot ask the directory which anchors are disowned")?;
-        Ok(Self { disowned, shards, first_reading: None, verifier: Arc::new(Verifier::new(network)) })
+        let verifier = Arc::new(Verifier::new(shards.network().clone()));
+        Ok(Self { disowned, shards, first_reading: None, verifier })
+    }
+
+    pub fn shards(&self) -> &Shards {
+        &self.shards
     }
 
     /// Has it read only the sessions that had begun by an audit's first reading. A busy app always has a later one open.

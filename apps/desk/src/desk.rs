@@ -146,6 +146,7 @@ impl Desk {
     /// Its newsroom says which of these `reporters` are enrolled.
     pub(crate) async fn connect(&self, reporters: Vec<PublicKey>) -> anyhow::Result<Connection> {
         let shards = Shards::find(&self.network, &self.identity).await?;
+        shards.keep_keys(&self.home)?;
         let (newsroom, replicas) = (newsroom(&shards, reporters).await?, shards.directory.members());
         let node = Node::caller(&self.identity, replicas.first().context("the directory has no replica")?.address)?;
         let bureau =

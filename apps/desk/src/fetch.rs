@@ -106,11 +106,22 @@ impl Desk {
         &self,
         under_way: Option<UnderWay>,
         out: &Path,
-        mut tell: impl FnMut(&Fetched),
+        tell: impl FnMut(&Fetched),
     ) -> anyhow::Result<Report> {
         alibi_parcel::make_folder(out).map_err(|why| files::blame(out, why))?;
-        let mut report = Report::default();
         let connection = self.connect(Vec::new()).await?;
+        // That may have given her file a new key of the log's.
+        self.reopened()?.fetch_over(connection, under_way, out, tell).await
+    }
+
+    async fn fetch_over(
+        &self,
+        connection: Connection,
+        under_way: Option<UnderWay>,
+        out: &Path,
+        mut tell: impl FnMut(&Fetched),
+    ) -> anyhow::Result<Report> {
+        let mut report = Report::default();
         let Connection { shards, newsroom: known, bureaus } = &connection;
         let Role::Editor { stories, .. } = &known.editor.role else {
             anyhow::bail!(

@@ -100,7 +100,7 @@ impl Folder {
     }
 }
 
-/// The last is the spare.
+/// The last is the spare, or the same again.
 pub(crate) fn in_use(keys: &[PublicKey]) -> Option<&PublicKey> {
     keys.iter().nth_back(1)
 }

@@ -11,11 +11,12 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use alibi_base::{BadInput, Identity, Peer, PublicKey, files};
+use alibi_base::{BadInput, Hash, Identity, Peer, PublicKey, files};
 use alibi_directory::{Legacy, ListedKeys, Order, View, key_changes};
+use alibi_records::Network;
 use alibi_records::receipts::Day;
+use alibi_records::succession::NewLogKey;
 use alibi_records::witness::GroupName;
-use alibi_records::{Network, Retired};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,8 @@ use crate::{Folder, Session};
 const CHANGING: &str = "changing-keys.toml";
 /// Is there from a restore that had to put earlier keys back to use until the next change.
 const PUT_BACK: &str = "keys/put-back";
+/// The keys that the nodes had at the last change, one on each line. Older copies of the folder have their secrets.
+const EARLIER_NODES: &str = "keys/earlier-nodes";
 /// A new network's keys, and their spares.
 const FIRST_PAIRS: usize = 2;
 /// For those who may be down.
@@ -113,11 +116,11 @@ pub enum Changed {
 }
 
 impl Folder {
-    /// Replaces the operator's key, puts the spare signing keys to use, and lists new spares.
+    /// Replaces the operator's key and the log's, puts the directory's spare to use, and lists a new spare.
     ///
-    /// A signing key is listed one change before it signs, so that everyone's `network.toml` has it by then. So a change
-    /// that was cut short must not be followed by a second. With `only_spares`, the keys in use stay so, and are listed
-    /// again before the new spares.
+    /// The directory's key is listed one change before it signs, so that every reporter's `network.toml` has it by then. So
+    /// a change that was cut short must not be followed by a second. With `only_spares`, its key in use stays so, and is
+    /// listed again before the new spare.
     pub async fn change_keys(&self, only_spares: bool, tell: impl FnOnce(Changed)) -> anyhow::Result<()> {
         let mut folder = self.lock()?;
         let (mark, pairs) = (folder.home().path().join(CHANGING), folder.network.snapshot_keys.len());
@@ -132,7 +135,7 @@ impl Folder {
         let earlier = earlier.filter(|it| it.from == pairs || it.operator.is_none_or(is_listed));
         let (from, mut operator) = earlier.as_ref().map_or((pairs, None), |it| (it.from, it.operator));
         if from == pairs {
-            let (session, to_use) = (session()?, folder.keys_to_use(only_spares));
+            let (session, to_use) = (session()?, folder.key_to_use(only_spares));
             let successor = match operator {
                 Some(key) => Identity::read(&folder.key_path(&key))?,
                 None => {
@@ -144,13 +147,14 @@ impl Folder {
             };
             let (to_use, today) =
                 (to_use?, session.directory.disowned().await.ok().and_then(|it| it.as_of.parse().ok()));
+            let log = folder.new_log_key(&successor, today)?;
             operator = Some(successor.public());
             files::write_toml(&mark, &Changing { from, operator, told_in: None })?;
             session
-                .name_successor(&successor)
+                .name_successor(&successor, log)
                 .await
                 .map_err(|why| if why.is::<Denied>() { outdated().into() } else { why })?;
-            folder.list_keys(&successor, only_spares.then_some(to_use), today)?;
+            folder.list_keys(&successor, only_spares.then_some(to_use), log)?;
         }
         let _ = fs::remove_file(folder.home().path().join(PUT_BACK));
         session()?.present_keys().await?;
@@ -185,25 +189,40 @@ impl Folder {
         changes.all(|change| change == id).then_some((network, id)).ok_or_else(outdated)
     }
 
-    /// The spares, or else the keys in use. A copy of the folder that missed a change has no secret for the former.
-    fn keys_to_use(&self, only_spares: bool) -> Result<Vec<PublicKey>, BadInput> {
+    /// The directory's spare, or else its key in use. A copy of the folder that missed a change has no secret for the former.
+    fn key_to_use(&self, only_spares: bool) -> Result<PublicKey, BadInput> {
         let advice = match only_spares {
-            true => "is missing: it is the `signing.key` of a replica of the directory or the log, so copy that here",
+            true => "is missing: it is the `signing.key` of a replica of the directory, so copy that here",
             false => {
-                "is missing: copy `keys` from the folder that last changed the keys, or if that is lost, list new \
-                 spares with `alibi admin change-keys --only-spares`"
+                "is missing: copy `keys` from the folder that last changed the keys, or if that is lost, list a new \
+                 spare with `alibi admin change-keys --only-spares`"
             }
         };
-        let lists = [&self.network.snapshot_keys, &self.network.log_keys];
         let held = |key: &PublicKey| Identity::read(&self.key_path(key)).is_ok_and(|secret| secret.public() == *key);
         let may_be_earlier = only_spares && self.home().path().join(PUT_BACK).exists();
-        let to_use = |keys: &Vec<PublicKey>| {
-            let mut older = keys.iter().rev().skip(usize::from(only_spares)).copied();
-            let key = older.next()?;
-            let found = Some(key).filter(held).or_else(|| older.find(held).filter(|_| may_be_earlier));
-            Some(found.ok_or_else(|| files::blame(&self.key_path(&key), advice)))
+        let mut older = self.network.snapshot_keys.iter().rev().skip(usize::from(only_spares)).copied();
+        let key = older.next().ok_or(BadInput::new("network.toml lists too few `snapshot_keys`"))?;
+        let found = Some(key).filter(held).or_else(|| older.find(held).filter(|_| may_be_earlier));
+        found.ok_or_else(|| files::blame(&self.key_path(&key), advice))
+    }
+
+    /// It comes from her new key, so a change that was cut short makes the same again.
+    fn new_log_key(&self, operator: &Identity, today: Option<Day>) -> std::io::Result<NewLogKey> {
+        let key = Identity::from_seed(Hash::of("alibi log key", &operator.seed()).0);
+        // A date that is too early would fail sound receipts. The replicas have the rest of today, and tomorrow, to restart.
+        let last_day = Day(Day::of(SystemTime::now()).max(today.unwrap_or(Day(0))).0 + 1);
+        key.write(&self.key_path(&key.public())).map(|()| NewLogKey { key: key.public(), last_day })
+    }
+
+    /// The homes of the nodes that have not been replaced since the last change of keys.
+    pub(crate) fn nodes_with_earlier_keys(&self) -> anyhow::Result<Vec<String>> {
+        let earlier = fs::read_to_string(self.home().path().join(EARLIER_NODES)).unwrap_or_default();
+        let earlier = BTreeSet::<PublicKey>::from_iter(earlier.lines().flat_map(str::parse));
+        let homes = self.hosts().with_keys()?.into_iter().filter(|(key, _)| earlier.contains(key));
+        let name = |(_, home): (_, alibi_base::Home)| {
+            Some(home.path().strip_prefix(home.path().ancestors().nth(2)?).ok()?.display().to_string())
         };
-        lists.into_iter().filter_map(to_use).collect()
+        Ok(BTreeSet::from_iter(homes.filter_map(name)).into_iter().collect())
     }
 
     /// For a restore by a folder that lacks the keys in use. Returns what to tell the operator.
@@ -227,33 +246,23 @@ impl Folder {
 }
 
 impl Locked {
-    /// Lists the operator's new key, and new spares. Signing keys that are `in_use` come before those.
-    fn list_keys(
-        &mut self,
-        operator: &Identity,
-        in_use: Option<Vec<PublicKey>>,
-        today: Option<Day>,
-    ) -> anyhow::Result<()> {
-        let spares = self.new_signing_keys()?;
-        // A date that is too early would fail sound receipts. The replicas have the rest of today, and tomorrow, to restart.
-        let last_day = Day(Day::of(SystemTime::now()).max(today.unwrap_or(Day(0))).0 + 1);
+    /// Lists the operator's new key, the log's, and a new spare of the directory's. One that is `in_use` comes before that.
+    fn list_keys(&mut self, operator: &Identity, in_use: Option<PublicKey>, log: NewLogKey) -> anyhow::Result<()> {
+        let spare = self.new_key()?.public();
+        let nodes = String::from_iter(self.hosts().with_keys()?.iter().map(|(key, _)| format!("{key}\n")));
+        files::write_durably(&self.home().path().join(EARLIER_NODES), nodes.as_bytes())?;
         self.publish(|network| {
-            network.operator_keys.push(operator.public());
+            network.succeed(operator.public(), log);
             network.witnesses = network.witnesses.take().map(|set| set.signed_by(operator));
-            for (place, list) in [&mut network.snapshot_keys, &mut network.log_keys].into_iter().enumerate() {
-                list.extend(in_use.iter().map(|keys| keys[place]).chain([spares[place]]));
-            }
-            let (earlier, present) = network.log_keys.split_at(network.log_keys.len() - 2);
-            let retired = |&key| Retired { key, last_day: network.last_day_of(&key).unwrap_or(last_day) };
-            let earlier = BTreeSet::from_iter(earlier.iter().filter(|key| !present.contains(key)));
-            network.retired = earlier.into_iter().map(retired).collect();
+            network.snapshot_keys.extend(in_use.into_iter().chain([spare]));
         })?;
         self.take_up_key()
     }
 
     /// It asks nobody. Only whoever can put a `network.toml` on the hosts gains anything by it.
     fn take_over(&mut self) -> anyhow::Result<()> {
-        let in_use = self.keys_to_use(true).or_else(|_| self.new_signing_keys().map(Vec::from))?;
-        self.list_keys(&self.new_key()?, Some(in_use), None)
+        let in_use = self.key_to_use(true).or_else(|_| self.new_key().map(|key| key.public()))?;
+        let operator = self.new_key()?;
+        self.list_keys(&operator, Some(in_use), self.new_log_key(&operator, None)?)
     }
 }

@@ -79,14 +79,25 @@ impl Session {
     }
 
     /// Takes every member of that name out of the directory. Their circuits end, and their receipts stay.
-    pub async fn revoke(&self, who: &str) -> anyhow::Result<Vec<Member>> {
+    ///
+    /// Also returns the editors' spares that had not left their folders. Those only lose their stories, since a restore may
+    /// have lost the word that one has left, and it may be the last key to some items.
+    pub async fn revoke(&self, who: &str) -> anyhow::Result<(Vec<Member>, Vec<Member>)> {
         let revoked = self.order_about(Some(who), |view| {
             let members = revocable(&view.roster, who)?;
-            Ok((Change::remove(members.iter().map(|member| member.key).collect()), members))
+            let removed = Vec::from_iter(members.iter().map(|member| member.key));
+            let in_her_folder = |member: &Member| {
+                let mut spare = member.as_spare().filter(|it| removed.contains(&it.editor)).map(|_| member.clone())?;
+                let Role::Spare { stories, is_apart: false, .. } = &mut spare.role else { return None };
+                *stories = Some(Vec::new());
+                Some(spare)
+            };
+            let spares = Vec::from_iter(view.roster.members().filter_map(in_her_folder));
+            Ok((Change { enrolled: spares.clone(), removed }, (members, spares)))
         });
         let revoked = revoked.await;
         // This retires a node's home, also if an earlier try removed the node.
-        if revoked.as_ref().map_or_else(|why| why.is::<BadInput>(), |members| members[0].role.is_node()) {
+        if revoked.as_ref().map_or_else(|why| why.is::<BadInput>(), |(members, _)| members[0].role.is_node()) {
             self.folder.lock()?;
         }
         revoked

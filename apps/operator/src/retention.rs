@@ -26,6 +26,8 @@ const CALL_TIME: Duration = Duration::from_secs(120);
 const MOST_HOLDS: usize = 200;
 /// So many fit in one entry.
 const MOST_FOLLOWED: usize = 100_000;
+/// Each of release 0.8's prunes becomes an entry with all of these.
+const MOST_FOLLOWED_BY_CONVERTED: usize = 1000;
 const UNSURE: &str = "the directory did not confirm the order, but may have carried it out: run the command again";
 
 /// The log, as one command of the operator's sees it.
@@ -71,8 +73,16 @@ impl Retention<'_> {
         let unconverted = (0..self.shards.len()).filter(|shard| !all.has_converted(*shard as u16));
         let legacies = try_join_all(unconverted.map(|shard| self.call(shard, &GetLegacy))).await?;
         if !legacies.is_empty() {
-            let finished = folder.finished_prunes()?;
-            all = all.joined(&orders.released.convert(&legacies, &finished, Day::of(SystemTime::now()), &operator));
+            let (finished, today) = (folder.finished_prunes()?, Day::of(SystemTime::now()));
+            let (mut followed, mut most) = (Vec::new(), MOST_FOLLOWED_BY_CONVERTED);
+            for hold in orders.released.dated_holds(&legacies, &finished) {
+                // No order waits for a shard that cannot say. That hold then keeps more.
+                if let Ok(Some(sessions)) = self.followed(&with_eve(&hold), today, most).await {
+                    most -= sessions.len();
+                    followed.push((hold, sessions));
+                }
+            }
+            all = all.joined(&orders.released.convert(&legacies, (&finished, &followed), today, &operator));
         }
         // The directory and the shards take an entry only under her present key.
         let sign_again = |entries: Vec<Arc<Entry>>| {

@@ -3,6 +3,7 @@
 use alibi_base::{BadInput, Identity};
 use alibi_directory::Order;
 use alibi_records::roster::Member;
+use alibi_records::succession::NewLogKey;
 use anyhow::{Context, ensure};
 
 use crate::session::Denied;
@@ -11,13 +12,13 @@ use crate::{Folder, Session};
 impl Session {
     /// One order names the successor and signs the editors and their spares again, so of two rival changes one is refused
     /// whole. It may be repeated. It fails as [`Denied`] if the directory obeys neither key.
-    pub(crate) async fn name_successor(&self, successor: &Identity) -> anyhow::Result<()> {
+    pub(crate) async fn name_successor(&self, successor: &Identity, log: NewLogKey) -> anyhow::Result<()> {
         let operator = self.folder.home().identity()?;
         let order = async || {
             let (view, ledger) = self.read_and_record().await?;
             let signed =
                 view.roster.members().filter(|it| !it.is_unsigned_editor()).filter_map(|it| it.signed_by(successor));
-            let enrolled = signed.chain([Member::successor(&operator, successor.public())]).collect();
+            let enrolled = signed.chain([Member::successor(&operator, successor.public(), log)]).collect();
             let order = Order { id: rand::random(), turn: Some(ledger.turn), enrolled, removed: Vec::new() };
             self.directory.order(&order).await.map_err(|why| self.refusal(why))
         };

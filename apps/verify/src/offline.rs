@@ -42,7 +42,7 @@ pub struct Checked {
     pub speeds: BTreeMap<Speed, u64>,
     /// How many of the Proved rest on the rule of releases up to 0.6.0.
     pub by_released_rule: u64,
-    /// Whether only a key of the log's that has since been retired vouches for some line.
+    /// Whether only a key of the log's that has since been retired vouches for some line, or for a permit.
     pub is_by_retired_key: bool,
     /// The first few round trips, each with its stages.
     pub described: Vec<String>,
@@ -57,7 +57,7 @@ pub struct Checked {
 impl Checked {
     pub fn passed(&self) -> bool {
         let is_editors_pass = |sealed: &Sealed| sealed.editor_on.is_some() && sealed.report.passed();
-        self.failed == 0 && self.bundle.as_ref().is_none_or(is_editors_pass)
+        self.failed == 0 && !self.is_by_retired_key && self.bundle.as_ref().is_none_or(is_editors_pass)
     }
 
     fn failing(line: u64, why: &str) -> Self {
@@ -168,6 +168,10 @@ pub fn verify_with(
             (present.unwrap_or_else(|| header.network.clone()), (!names_keys).then_some(trusted))
         }
     };
+    let (present, permits) = (network.unretired(), header.iter().flat_map(|it| it.permit.iter().zip([&it.scope])));
+    checked.is_by_retired_key = permits
+        .chain(later.iter().map(|it| (&it.permit, &it.scope)))
+        .any(|(permit, scope)| !permit.is_for(scope, &present));
     let (mut opened, mut some) = match header.map(|header| Opened::new(header, later, &first.1, &network)) {
         Some(Ok(opened)) => (Some(opened), Vec::new()),
         Some(Err(why)) => return Ok(Checked::failing(first.0, why)),

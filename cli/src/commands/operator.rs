@@ -204,7 +204,7 @@ pub enum Action {
     },
     /// Replace your own key, and put new keys in use for signing snapshots and checkpoints
     ChangeKeys {
-        /// The folder that last changed the keys is lost: list a new key of your own, and new spares for the next change
+        /// The folder that last changed the keys is lost: list a new key of your own, and a new spare for the next change
         #[arg(long)]
         only_spares: bool,
     },
@@ -326,8 +326,15 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
             println!("The directory admits its members. `alibi status` names any anchor that needs a survey.");
         }
         Action::Revoke { who } => {
-            for member in session(folder)?.revoke(&who).await? {
+            let (members, spares) = session(folder)?.revoke(&who).await?;
+            for member in members {
                 println!("Revoked {}: {}", member.name, describe(&member.role));
+            }
+            for (name, key) in spares.iter().map(|spare| (&spare.name, spare.key)) {
+                println!(
+                    "{name} has lost its stories, since it was still in her folder. If it has left that after all, give it \
+                     each again with `alibi admin stories {key} --story STORY`."
+                );
             }
         }
         Action::Relays => {
@@ -421,6 +428,7 @@ fn tell_of_keys(changed: Changed) {
     println!("Copy this folder somewhere safe now: older copies of it can no longer give orders.");
     println!("Copy network.toml and signing.key from each node's home to its host, and restart them in turn.");
     println!("Do that by the end of tomorrow, UTC: the log's retired key vouches for nothing later.");
+    println!("Older copies still have each node's own key. `alibi status` names the nodes to replace.");
     if changed == Changed::TakenOver {
         println!(
             "The nodes obey this folder only from then on. Then check `alibi admin members`, and run `alibi admin sign-editors`."

@@ -183,17 +183,22 @@ fn items_and_replies_go_after_a_change_of_keys_to_people_who_have_either_file() 
     room.fetched_item("rope");
     assert_eq!(room.replies(), ["first", "second"]);
 
-    // A certificate says that its key is retired, until the log has the new one and a fetch renews it.
-    let verify = format!("verify fay-items/{before}/certificate.json --network fay/network.toml");
-    assert!(room.run(&verify).ok().contains("since been retired"));
+    // A certificate of a retired key fails, until the log has the new one and a fetch renews it. Edna was given no new file.
+    let verify = |who| format!("verify {who}-items/{before}/certificate.json --network {who}/network.toml");
+    for verify in ["edna", "fay"].map(verify) {
+        room.run(&verify).fails(1, "only a retired key");
+        assert!(room.run(&format!("{verify} --trust-retired")).ok().contains("since been retired"));
+    }
     room.run_until("status", |ran| ran.out.contains("signs with a retired key"));
     for name in crate::common::LOG_PORTS.map(|port| format!("log-{port}")) {
         room.network.kill(&name);
         room.network.start_node(&name);
     }
     room.run_until("status", |ran| ran.code == Some(0) && !ran.out.contains("retired"));
-    room.fetch_all("fay");
-    assert!(!room.run(&verify).ok().contains("retired"));
+    for who in ["edna", "fay"] {
+        room.fetch_all(who);
+        assert!(!room.run(&verify(who)).ok().contains("retired"));
+    }
 }
 
 #[test]
@@ -217,13 +222,18 @@ fn a_kept_item_goes_again_if_its_bureau_loses_it_but_not_if_that_removes_it() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_revoked_editors_folder_that_still_has_her_spare_learns_of_no_later_item() {
+fn a_revoked_editors_folder_that_still_has_her_spare_learns_of_no_later_item_until_the_operator_says_so() {
     let room = Newsroom::start();
-    room.run("admin revoke edna").ok();
+    let earlier = room.fetched_item("crane");
+    let told = room.run("admin revoke edna").ok();
     room.add_editor("fay", STORY);
     let later = room.seal("--message later");
-    room.tend_outbox();
+    room.run("outbox --home ana");
     fs::rename(room.path("edna/spare.key"), room.path("edna/identity.key")).unwrap();
-    assert!(!room.run("desk hand-over --home edna --story harbour").out.contains(&later), "a known issue");
+    let refused = room.run("desk hand-over --home edna --story harbour");
+    assert!(refused.code != Some(0) && ![&earlier, &later].iter().any(|it| refused.out.contains(*it)), "{refused:?}");
+
+    room.run(&told.split('`').nth(1).unwrap().replace("alibi ", "").replace("STORY", STORY)).ok();
+    room.run_until("desk hand-over --home edna --story harbour", |ran| ran.out.contains(&later));
+    assert!(room.fetch_all("fay").contains(&earlier));
 }

@@ -52,6 +52,9 @@ fn a_restore_learns_of_a_change_of_keys_from_its_source() {
     let copy = network.copy_folder();
     network.say("admin change-keys").ok();
     network.say("admin backup backup").ok();
+    // Nothing in the copy opens that backup, so it is given a replica's key.
+    let of_log = Home::new(network.home_of("log-7100")).signing_key().unwrap();
+    of_log.write(&network.path(copy).join(format!("keys/{}.key", of_log.public()))).unwrap();
     network.say("admin change-keys").ok();
     network.kill_replicas();
     network.refuses(copy, &network.restore_with_a_new_replica("backup"));
@@ -127,13 +130,15 @@ fn an_older_copy_takes_over_after_the_folder_was_lost_but_only_on_hosts_that_get
     fs::copy(network.path(FOLDER).join("network.toml"), network.path(copy).join("network.toml")).unwrap();
     fs::remove_dir_all(network.path(FOLDER).join("keys")).unwrap();
     let (folder, within) = (network.path(copy), |command: &str| format!("{command} --home {copy}"));
-    let home = Home::new(folder.join(format!("hosts/{}/log-7100", network.ip)));
-    let keys = || (alibi_records::Network::of(&home).unwrap().log_keys, home.signing_key().unwrap().public());
+    let home = Home::new(folder.join(format!("hosts/{}/directory-7000", network.ip)));
+    let keys = || (alibi_records::Network::of(&home).unwrap().snapshot_keys, home.signing_key().unwrap().public());
 
     network.say(&within("admin change-keys")).fails(2, "--only-spares");
     network.say(&within("admin change-keys --only-spares")).ok();
     let (listed, in_use) = keys();
-    assert_eq!(in_use, network.keys().log_keys[1]);
+    assert_eq!(in_use, network.keys().snapshot_keys[1]);
+    let of_log = Home::new(folder.join(format!("hosts/{}/log-7100", network.ip))).signing_key().unwrap();
+    assert!(!network.keys().log_keys.contains(&of_log.public()));
     network.say(&within("admin members")).fails(2, OUTDATED);
 
     network.kill_replicas();
@@ -148,7 +153,7 @@ fn an_older_copy_takes_over_after_the_folder_was_lost_but_only_on_hosts_that_get
     assert!(network.say(&within("admin sign-editors")).ok().contains("eve's spare"));
     network.say(&within("admin change-keys")).ok();
     assert_eq!(Some(&keys().1), listed.last());
-    assert!(!network.keys().log_keys.contains(&keys().1));
+    assert!(!network.keys().snapshot_keys.contains(&keys().1));
 }
 
 #[test]
@@ -166,7 +171,8 @@ fn no_node_obeys_a_retired_key_and_all_obey_the_new_one_before_they_have_the_new
     Runtime::new().unwrap().block_on(async {
         let (listed, key) = (network.keys(), alibi_base::Identity::generate().public());
         let node = alibi_rpc::Node::caller(&old, listed.directory[0].address).unwrap();
-        for member in [Member::editor(key, "former".into(), None, &old), Member::successor(&old, key)] {
+        let log = alibi_records::succession::NewLogKey { key, last_day: Default::default() };
+        for member in [Member::editor(key, "former".into(), None, &old), Member::successor(&old, key, log)] {
             let refused = alibi_directory::Admin::new(&node, &listed).enrol(vec![member]).await;
             assert_eq!(refused, Err(alibi_rpc::Error::Denied.into()));
         }

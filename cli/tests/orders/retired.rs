@@ -1,17 +1,33 @@
 //! What the holder of a retired key can still do. A known issue asks for what should hold, and fails.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use alibi_base::{Hash, Home, Identity};
+use alibi_base::Identity;
+use alibi_log::archiving::{Key, Keyed, Object, SEALED_BYTES};
 
 use crate::FOLDER;
-use crate::common::{LOG_PORTS, Network, Ran, eventually};
+use crate::common::{BUREAU, DIRECTORY_PORTS, LOG_PORTS, Network, PLACE, Ran, WITNESS, eventually};
 
 impl Network {
     fn put_in_place_of(&self, place: &str, other: &str) {
         fs::remove_dir_all(self.path(place)).unwrap();
         fs::rename(self.path(other), self.path(place)).unwrap();
+    }
+
+    fn restart_log(&mut self) {
+        for name in LOG_PORTS.map(|port| format!("log-{port}")) {
+            self.kill(&name);
+            self.start_node(&name);
+        }
+    }
+
+    /// Every key of the operator's and every signing key that a folder has.
+    fn secrets_in(&self, folder: &str) -> Vec<Identity> {
+        let listed = self.path(folder).join("keys").read_dir().unwrap().map(|it| it.unwrap().path());
+        listed.chain([self.path(folder).join("identity.key")]).flat_map(|it| Identity::read(&it)).collect()
     }
 
     fn restore_log(&mut self, source: &str) -> Ran {
@@ -56,63 +72,148 @@ fn a_change_of_keys_that_lost_to_a_rival_does_not_take_the_place_of_the_next() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_copy_of_the_folder_opens_no_backup_after_one_change_of_keys() {
+fn after_one_change_of_keys_a_copy_of_the_folder_has_no_key_of_the_logs_and_opens_no_backup() {
     let (network, copy) = after_a_change_of_keys();
     network.say("admin backup backup").ok();
-    let his = network.path(copy).join("keys").read_dir().unwrap().flat_map(|it| Identity::read(&it.unwrap().path()));
-    let opened = alibi_replica::Source::open(&network.path("backup/log-0"), &Vec::from_iter(his));
-    assert!(opened.is_err(), "a known issue");
+    let (his, present) = (network.secrets_in(copy), network.keys().unretired().log_keys);
+    assert!(!present.is_empty() && his.iter().all(|key| !present.contains(&key.public())));
+    for group in ["backup/log-0", "backup/directory"].map(|it| network.path(it)) {
+        let opens = |keys: &[Identity]| alibi_replica::Source::open(&group, keys).is_ok();
+        assert!(opens(&network.secrets_in(FOLDER)) && !opens(&his));
+    }
 }
 
+/// The runbook's steps.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_copy_of_the_folder_has_no_enrolled_nodes_key_after_a_change_of_keys() {
-    let (network, copy) = after_a_change_of_keys();
-    let his = network.key_in(format!("{copy}/hosts/{}/endpoint-7400", network.ip));
-    assert!(!network.say("admin members").ok().contains(&his.to_string()), "a known issue");
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_retired_key_of_the_log_does_not_give_the_key_of_the_archive() {
-    let mut network = Network::start();
-    let retired = Home::new(network.home_of("log-7100")).signing_key().unwrap();
-    let his = Hash::of("alibi archive key", &(retired.seed(), 0_u16));
-    let restart = |network: &mut Network| {
-        for name in LOG_PORTS.map(|port| format!("log-{port}")) {
-            network.kill(&name);
-            network.start_node(&name);
-        }
-    };
-    let is_the_shards = |network: &Network| {
-        eventually("a backup", || Some(network.say("admin backup backup")).filter(|it| it.code == Some(0)).ok_or(()));
-        let operator = Home::new(network.path(FOLDER)).identity().unwrap();
-        let shard = alibi_replica::Source::open(&network.path("backup/log-0"), &[operator]).unwrap();
-        shard.saved().unwrap().windows(his.0.len()).any(|bytes| bytes == his.0)
-    };
-    let stores = ["a", "b"].map(|name| network.path(name));
-    stores.iter().for_each(|store| fs::create_dir(store).unwrap());
-    fs::write(network.path("stores.toml"), format!("disk_gb = 1\nfolders = {stores:?}\n")).unwrap();
-    network.say("admin archive stores.toml").ok();
-    restart(&mut network);
-    eventually("the archive has its key", || is_the_shards(&network).then_some(()).ok_or(()));
-    network.say("admin change-keys").ok();
-    restart(&mut network);
-    assert!(!is_the_shards(&network), "a known issue");
-}
-
-/// The replicas are not restarted, so they stand for whoever signs with that key.
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_retired_key_of_the_log_vouches_for_nothing_that_it_signs_after_the_change() {
-    let (network, _) = after_a_change_of_keys();
+fn once_the_nodes_that_status_names_are_replaced_a_copy_of_the_folder_has_no_enrolled_key() {
+    let (mut network, copy) = after_a_change_of_keys();
     network.join("ana");
     network.add_editor("eve");
+    network.prove("ana", "harbour", "before");
+    let others = [WITNESS, "planner-7200", "relay-7300", "endpoint-7400"].map(String::from);
+    let replicas = [DIRECTORY_PORTS.map(|it| ("directory", it)), LOG_PORTS.map(|it| ("log", it))].concat();
+    let names = Vec::from_iter(replicas.iter().map(|(role, port)| format!("{role}-{port}")).chain(others.clone()));
+    let his = Vec::from_iter(names.iter().map(|name| network.key_in(format!("{copy}/hosts/{}/{name}", network.ip))));
+    let status = network.await_status("replace those nodes");
+    assert!(names.iter().all(|name| status.contains(&format!("{}/{name}", network.ip))), "{status}");
+
+    let replace = format!("admin replace-witness {} --new {} --wait-s", network.address(7910), network.address(7911));
+    let told = network.say(&format!("{replace} 0")).out;
+    network.start_listed(&told);
+    network.say(&format!("{replace} 60")).ok();
+    network.kill(WITNESS);
+    let [planner, landmark, endpoint] = [7201, 7301, 7401].map(|port| network.address(port));
+    let anchor = |name, address| format!("name = {name:?}\naddress = {address:?}\nplace = {PLACE:?}\nsteady = true\n");
+    let (landmark, endpoint) = (anchor("mast", landmark), anchor(BUREAU, endpoint));
+    let old = fs::read_to_string(network.path("layout.toml")).unwrap();
+    let services = &old[old.find("services").unwrap()..];
+    let layout = format!("planners = [{planner:?}]\n[[landmark]]\n{landmark}[[endpoint]]\n{endpoint}{services}");
+    fs::write(network.path("new.toml"), layout).unwrap();
+    let told = network.say("admin add new.toml").ok();
+    network.start_listed(&told);
+    network.await_status("2 landmarks, 2 endpoints");
+    for (name, key) in others.iter().zip(&his[replicas.len()..]).skip(1) {
+        network.say(&format!("admin revoke {key}")).ok();
+        network.kill(name);
+    }
+    for (role, port) in replicas {
+        let name = format!("{role}-{port}");
+        let replace = format!("admin replace-replica {0} --new {0} --wait-s", network.address(port));
+        network.kill(&name);
+        network.say(&format!("{replace} 0")).fails(1, "has not caught up");
+        network.start_node(&name);
+        network.say(&format!("{replace} 60")).ok();
+        network.await_status("log-0");
+    }
+
+    assert!(!network.await_status("1 landmark, 1 endpoint").contains("replace those nodes"));
+    let (keys, members) = (network.keys(), network.say("admin members").ok());
+    let witnesses = keys.witnesses.as_ref().unwrap();
+    assert_eq!(witnesses.served(), witnesses.generation);
+    let peers = [keys.directory_peers(), witnesses.members.clone()].concat();
+    let listed = members + &String::from_iter(peers.iter().map(|peer| peer.key.to_string()));
+    assert!(his.iter().all(|key| !listed.contains(&key.to_string())), "{listed}");
+    fs::copy(network.path(FOLDER).join("network.toml"), network.path("eve/network.toml")).unwrap();
+    eventually("a send", || Some(network.send("ana", "port", "after")).filter(|it| it.code == Some(0)).ok_or(()));
+    assert!(network.say("audit --home eve --story harbour").ok().contains("1 Proved"));
+}
+
+#[test]
+fn a_retired_key_of_the_log_opens_no_later_object_of_the_archive_and_the_earlier_ones_are_still_read() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.add_editor("eve");
+    let stores = ["a", "b"].map(|name| network.path(name));
+    stores.iter().for_each(|store| fs::create_dir(store).unwrap());
+    fs::write(network.path("stores.toml"), format!("disk_gb = 1e-8\nfolders = {stores:?}\n")).unwrap();
+    network.say("admin archive stores.toml").ok();
+    network.say("admin backup oldest").ok();
+    let archive = |network: &mut Network, story| {
+        network.restart_log();
+        eventually("a send", || Some(network.send("ana", story, "hello")).filter(|it| it.code == Some(0)).ok_or(()));
+        eventually("the replicas have only the tree", || {
+            let probe = format!("probe-{}", rand::random::<u32>());
+            network.say(&format!("admin backup {probe}")).ok();
+            (network.path(&probe).join("log-0/files").read_dir().unwrap().count() == 1).then_some(()).ok_or(())
+        });
+        objects_in(&stores[0])
+    };
+    let earlier = archive(&mut network, "before");
+    let his = network.secrets_in(network.copy_folder());
+    network.say("admin change-keys").ok();
+    let later = &archive(&mut network, "after") - &earlier;
+
+    // A block's key is made from the shard's and the object's name, and its nonce is its number.
+    let opens = |chunk: &PathBuf, keys: &[Identity]| {
+        let folders = Vec::from_iter(chunk.iter().rev().skip(1).take(2).map(|it| it.to_str().unwrap()));
+        let object = Object::of_path(&format!("{}/{}", folders[1], folders[0])).unwrap();
+        let block = &fs::read(chunk).unwrap()[..SEALED_BYTES as usize];
+        keys.iter().any(|key| Keyed::new(object.clone(), &Key::new(None, key, 0)).open(0, block).is_some())
+    };
+    assert!(!earlier.is_empty() && earlier.iter().all(|chunk| opens(chunk, &his)));
+    assert!(!later.is_empty() && later.iter().all(|it| opens(it, &network.secrets_in(FOLDER)) && !opens(it, &his)));
+
+    for source in [None, Some("oldest")] {
+        if let Some(source) = source {
+            let told = network.restore_log(source).ok();
+            network.start_listed(&told);
+        }
+        network.await_status("archive: ");
+        for story in ["before", "after"] {
+            network.say(&format!("audit --home eve --story {story} --export {story}.jsonl"));
+            assert!(!network.exported(&format!("{story}.jsonl")).is_empty(), "{story} {source:?}");
+        }
+    }
+}
+
+/// The first chunk of each.
+fn objects_in(folder: &Path) -> BTreeSet<PathBuf> {
+    match folder.read_dir() {
+        Ok(entries) => entries.flatten().flat_map(|entry| objects_in(&entry.path())).collect(),
+        Err(_) => BTreeSet::from_iter(folder.ends_with("0").then(|| folder.into())),
+    }
+}
+
+/// Until they restart, the replicas stand for whoever signs with that key. The editor is given no new file.
+#[test]
+fn verify_passes_nothing_that_only_a_retired_key_of_the_log_vouches_for() {
+    let mut network = Network::start();
+    network.join("ana");
+    network.add_editor("eve");
+    network.say("admin change-keys").ok();
     network.prove("ana", "harbour", "hello");
-    network.say("audit --home eve --export all.jsonl");
-    let verified = network.say(&format!("verify all.jsonl --network {FOLDER}/network.toml"));
-    assert!(verified.code != Some(0) || !verified.out.contains("retired"), "a known issue");
+    let verify = |network: &Network, more: &str| {
+        network.say("audit --home eve --export all.jsonl --bundle all.bundle").ok();
+        let files = ["all.jsonl", "all.bundle"].into_iter().flat_map(|file| [FOLDER, "eve"].map(|home| (file, home)));
+        Vec::from_iter(
+            files.map(|(file, home)| network.say(&format!("verify {file} --network {home}/network.toml{more}"))),
+        )
+    };
+    verify(&network, "").into_iter().for_each(|ran| _ = ran.fails(1, "only a retired key"));
+    assert!(verify(&network, " --trust-retired").into_iter().all(|ran| ran.ok().contains("could have forged")));
+    network.restart_log();
+    network.await_status("log-0");
+    assert!(verify(&network, "").into_iter().all(|ran| !ran.ok().contains("retired")));
 }
 
 #[test]

@@ -143,3 +143,21 @@ fn a_prune_fails_while_the_stand_in_for_lost_holds_keeps_everything() {
     network.run(&["retention", "release", "lost-holds"]).ok();
     prune().ok();
 }
+
+#[test]
+fn a_prune_deletes_a_blank_disk_that_a_restore_set_aside() {
+    let mut network = Network::start();
+    network.run(&["admin", "backup", "backup"]).ok();
+    let name = network.stop("log").remove(0);
+    let data = network.home_of(&name).join("data");
+    fs::remove_dir_all(&data).unwrap();
+    network.start_node(&name);
+    eventually("it has begun", || fs::read(data.join("wal/000000000001")).ok().filter(|it| !it.is_empty()).ok_or(()));
+    network.kill(&name);
+    network.restore(&["backup", "--group", "log-0"]);
+    let aside = data.with_extension("old-1");
+    assert!(aside.join("wal").exists() && alibi_replica::is_blank(&aside));
+    assert!(!network.await_status("log-0").contains("cannot be read"));
+    network.run(&["retention", "prune", "--keep-days", "1"]).ok();
+    assert!(!aside.exists());
+}

@@ -259,7 +259,8 @@ mod tests {
     #[test]
     fn once_the_operators_key_is_replaced_only_the_new_one_puts_a_key_on_a_story_whichever_file_a_reporter_has() {
         let (old, new, ana) = (identity(1), identity(9), identity(3).public());
-        let (edna, successor) = (editor(5, "edna", None), Member::successor(&old, new.public()));
+        let log = crate::succession::NewLogKey { key: identity(10).public(), last_day: Default::default() };
+        let (edna, successor) = (editor(5, "edna", None), Member::successor(&old, new.public(), log));
         let hers = spare(&edna, 8, true, 1);
         let [signed, spared] = [&edna, &hers].map(|it| it.signed_by(&new).unwrap());
         for operator_keys in [vec![old.public()], vec![old.public(), new.public()]] {

@@ -23,7 +23,7 @@ pub struct Network {
     pub operator_keys: Vec<PublicKey>,
     /// Every key that has ever signed snapshots, so that old receipts still verify.
     pub snapshot_keys: Vec<PublicKey>,
-    /// Every key that has ever signed log checkpoints.
+    /// Every key that has ever signed log checkpoints. The last but one does so now.
     pub log_keys: Vec<PublicKey>,
     pub directory: Vec<DirectoryReplica>,
     /// `None` in the file of a release before 0.7, and in an invitation.

@@ -12,7 +12,7 @@ use alibi_proof::Disc;
 use serde::{Deserialize, Serialize};
 
 use crate::receipts::Day;
-use crate::succession::Succession;
+use crate::succession::{NewLogKey, Succession};
 
 /// Fewer hex digits than this are not taken for a key.
 const SHORT_KEY_DIGITS: usize = 12;
@@ -99,6 +99,7 @@ pub enum Role {
     /// A key that [succeeded](crate::succession) another as the operator's.
     Operator {
         after: PublicKey,
+        log: NewLogKey,
         signature: Signature,
     },
 }

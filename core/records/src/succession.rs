@@ -3,12 +3,17 @@
 //! Only the last key in `network.toml` is obeyed. The key before it names it in a *succession*, which the directory keeps in
 //! its roster. So whoever has an older file follows the successions from the last key that she knows. A file that is handed
 //! out needs none, and overrules any that start from an earlier key.
+//!
+//! A succession names the log's new key too. A spare would not do for that, since every copy of her folder has the spares.
 
-use alibi_base::{Identity, PublicKey, Signature};
+use std::collections::BTreeSet;
+
+use alibi_base::{Identity, PublicKey, Signature, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::Network;
+use crate::receipts::Day;
 use crate::roster::{Member, Role};
+use crate::{Network, Retired};
 
 const PURPOSE: &str = "alibi operator's successor 1";
 
@@ -16,18 +21,27 @@ const PURPOSE: &str = "alibi operator's successor 1";
 pub struct Succession {
     pub from: PublicKey,
     pub to: PublicKey,
+    pub log: NewLogKey,
     signature: Signature,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewLogKey {
+    pub key: PublicKey,
+    /// That of the keys which it retires.
+    pub last_day: Day,
+}
+
 impl Member {
-    pub fn successor(operator: &Identity, key: PublicKey) -> Self {
-        let role = Role::Operator { after: operator.public(), signature: operator.sign(PURPOSE, &key.0) };
+    pub fn successor(operator: &Identity, key: PublicKey, log: NewLogKey) -> Self {
+        let signature = operator.sign(PURPOSE, &codec::encode(&(key, log)));
+        let role = Role::Operator { after: operator.public(), log, signature };
         Self { key, name: "operator".into(), role }
     }
 
     pub fn as_succession(&self) -> Option<Succession> {
-        let Role::Operator { after, signature } = self.role else { return None };
-        Some(Succession { from: after, to: self.key, signature })
+        let Role::Operator { after, log, signature } = self.role else { return None };
+        Some(Succession { from: after, to: self.key, log, signature })
     }
 
     /// An editor or a spare, as this key would sign her. `None` for any other member.
@@ -43,15 +57,27 @@ impl Member {
 }
 
 impl Network {
-    /// With the operator's keys that these successions lead to from its last.
+    /// Lists the operator's new key and the log's, and retires the log's others.
+    pub fn succeed(&mut self, operator: PublicKey, log: NewLogKey) {
+        let retired = |&key| Retired { key, last_day: self.last_day_of(&key).unwrap_or(log.last_day) };
+        self.retired = BTreeSet::from_iter(&self.log_keys).into_iter().map(retired).collect();
+        self.operator_keys.push(operator);
+        // The key in use is the last but one. It stands in the spare's place too.
+        self.log_keys.extend([log.key; 2]);
+    }
+
+    /// With the keys that these successions lead to from its last key of the operator's.
     pub fn following(&self, successions: &[Succession]) -> Self {
-        let mut keys = self.operator_keys.clone();
-        while let Some(next) = successions.iter().find(|Succession { from, to, signature }| {
-            Some(from) == keys.last() && !keys.contains(to) && from.verifies(PURPOSE, &to.0, signature)
+        let mut network = self.clone();
+        while let Some(next) = successions.iter().find(|Succession { from, to, log, signature }| {
+            let keys = &network.operator_keys;
+            Some(from) == keys.last()
+                && !keys.contains(to)
+                && from.verifies(PURPOSE, &codec::encode(&(to, log)), signature)
         }) {
-            keys.push(next.to);
+            network.succeed(next.to, next.log);
         }
-        Self { operator_keys: keys, ..self.clone() }
+        network
     }
 
     /// The same with none of her retired keys, for whatever claims to hold now.
@@ -70,35 +96,37 @@ mod tests {
     #[test]
     fn successions_lead_on_only_from_the_last_key_that_a_file_lists() {
         let [first, second, third, rival] = [1, 2, 3, 4].map(|number| Identity::from_seed([number; 32]));
-        let file = |keys: &[&Identity]| {
-            let (name, snapshot_keys, log_keys, directory, witnesses) = Default::default();
-            let operator_keys = keys.iter().map(|key| key.public()).collect();
-            Network {
-                format: 1,
-                name,
-                operator_keys,
-                snapshot_keys,
-                log_keys,
-                directory,
-                witnesses,
-                retired: Vec::new(),
-            }
+        let log_of = |operator: &Identity| {
+            let number = operator.seed()[0];
+            NewLogKey { key: PublicKey([number; 32]), last_day: Day(number.into()) }
         };
+        let file = |keys: &[&Identity]| {
+            let (name, operator_keys, snapshot_keys, log_keys, directory, witnesses, retired) = Default::default();
+            let mut file =
+                Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory, witnesses, retired };
+            keys.iter().for_each(|key| file.succeed(key.public(), log_of(key)));
+            file
+        };
+        let member = |from, to: &Identity| Member::successor(from, to.public(), log_of(to));
         let mut roster = Roster::default();
-        [(&second, &third), (&first, &second)]
-            .iter()
-            .for_each(|(from, to)| roster.insert(Member::successor(from, to.public())));
+        [(&second, &third), (&first, &second)].iter().for_each(|(from, to)| roster.insert(member(from, to)));
         let sound = roster.successions();
-        assert_eq!(file(&[&first]).following(&sound), file(&[&first, &second, &third]));
-        assert_eq!(file(&[&first]).as_of_now(&sound), file(&[&third]));
+        let followed = file(&[&first]).following(&sound);
+        assert_eq!(followed, file(&[&first, &second, &third]));
+        assert_eq!(
+            [&first, &second, &third].map(|it| followed.last_day_of(&log_of(it).key)),
+            [Some(Day(2)), Some(Day(3)), None]
+        );
+        assert_eq!(file(&[&first]).as_of_now(&sound).operator_keys, [third.public()]);
         assert_eq!(
             [&first, &third, &rival].map(|key| roster.operator_after(key.public())),
             [&third, &third, &rival].map(Identity::public)
         );
 
-        let of = |from, to: &Identity| Member::successor(from, to.public()).as_succession().unwrap();
-        let (handed_out, forged) =
-            (file(&[&first, &second]), Succession { from: second.public(), ..of(&first, &rival) });
-        assert_eq!(handed_out.following(&[of(&first, &rival), forged, of(&second, &first)]), handed_out);
+        let of = |from, to| member(from, to).as_succession().unwrap();
+        let handed_out = file(&[&first, &second]);
+        let forged = Succession { from: second.public(), ..of(&first, &rival) };
+        let swapped = Succession { log: log_of(&rival), ..of(&second, &third) };
+        assert_eq!(handed_out.following(&[of(&first, &rival), forged, swapped, of(&second, &first)]), handed_out);
     }
 }

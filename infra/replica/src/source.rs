@@ -68,6 +68,17 @@ impl Source {
         Ok(Self { disk, save, tail, omitted: BTreeSet::new() })
     }
 
+    /// Whether a disk has no save, no file and no entry, as when its replica has started empty and heard from no other.
+    pub fn is_nothing(folder: &Path) -> bool {
+        let disk = Arc::new(Disk::as_it_is(folder));
+        let is_empty = |path: &Path| match path.read_dir() {
+            Ok(mut entries) => entries.next().is_none(),
+            Err(why) => why.kind() == io::ErrorKind::NotFound,
+        };
+        let has_no_entry = || Wal::peek(disk.clone(), None).is_ok_and(|tail| tail.last().is_none() && !tail.is_damaged);
+        crate::is_blank(folder) && is_empty(&disk.files()) && (is_empty(&disk.wal()) || has_no_entry())
+    }
+
     /// Fills an empty folder with its save, as a replica's disk had that.
     pub fn copy_to(&self, data: &Path) -> io::Result<()> {
         let disk = Disk::open(data)?;

@@ -24,7 +24,7 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The replicas of each log shard, for a client, an editor or the operator.
 pub async fn log_shards(node: &Node, network: &Network) -> Result<Vec<Vec<Peer>>, Error> {
-    Group::new(node, &network.directory_peers()).call_any(&GetLogShards, TIMEOUT).await
+    Group::new(node, &network.directory_peers()).call_any(&GetLogShards, TIMEOUT).await.map(|(shards, _)| shards)
 }
 
 /// The anchors that the operator has disowned, for the same callers.

@@ -108,7 +108,7 @@ call!(GetDeltas, "directory.deltas", Vec<Delta>, 64);
 /// The replicas of each log shard.
 #[derive(Serialize, Deserialize)]
 pub struct GetLogShards;
-call!(GetLogShards, "directory.log-shards", Vec<Vec<Peer>>, 0);
+call!(GetLogShards, "directory.log-shards.2", (Vec<Vec<Peer>>, Vec<alibi_records::succession::Succession>), 0);
 
 /// The anchors that the operator has disowned.
 #[derive(Serialize, Deserialize)]

@@ -144,7 +144,11 @@ mod tests {
     fn a_key_of_the_operators_has_one_successor() {
         let (mut ledger, mut roster, old) = (Ledger::default(), Roster::default(), alibi_base::Identity::generate());
         let change = |id: u8| Order {
-            enrolled: vec![Member::successor(&old, PublicKey([id; 32]))],
+            enrolled: vec![Member::successor(
+                &old,
+                PublicKey([id; 32]),
+                alibi_records::succession::NewLogKey { key: PublicKey([id; 32]), last_day: Default::default() },
+            )],
             ..order(id.into(), None, &[])
         };
         assert!(ledger.admit(&change(1), &roster, &Table::default()));

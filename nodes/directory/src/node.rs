@@ -310,7 +310,7 @@ impl Server {
         });
         self.serve(Callers::Readers, |server, _, GetLogShards| async move {
             let shards = |roster: &Roster| (0..roster.log_shards()).map(|shard| roster.log_replicas(shard)).collect();
-            server.tell(|state| shards(&state.view.roster)).await
+            server.tell(|state| (shards(&state.view.roster), state.view.roster.successions())).await
         });
         self.serve(Callers::Endpoints, |server, _, GetMasthead { reporter, story, nonce }| async move {
             let (roster, asker) = server.tell(|state| (state.view.roster.clone(), state.member(&reporter))).await?;

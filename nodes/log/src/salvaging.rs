@@ -26,7 +26,7 @@ use crate::store::{Archive, Cover, Found, Likeness, Limits, Segment, Source};
 
 const CALL_TIME: Duration = Duration::from_secs(120);
 
-/// From the operator to the leader: how much has the shard of this segment, whose whole tiles have these roots?
+/// From the operator to the leader: how much has the shard of this segment, whose tiles have these roots?
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Compare(pub Segment, pub Vec<Hash>);
 
@@ -136,8 +136,11 @@ pub(crate) fn give(
             if Cover::of(ledger, shard, segment).map(|cover| found.is_pruned(&cover)).transpose()? == Some(true) {
                 return Ok(0);
             }
-            let (likenesses, staging) =
-                compare(Compare(segment.clone(), view.whole_tiles(segment).map_err(io::Error::from)?))?;
+            let mut tiles = view.whole_tiles(segment).map_err(io::Error::from)?;
+            if segment.leaves.end < segment.end() {
+                tiles.push(crate::store::tile_root(found.tile(segment.whole_tiles())?));
+            }
+            let (likenesses, staging) = compare(Compare(segment.clone(), tiles))?;
             let shared = found.shared(&likenesses)?;
             if shared == segment.records() {
                 return Ok(0);

@@ -5,10 +5,11 @@ mod whole;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use alibi_base::{BadInput, Identity, Peer};
+use alibi_base::{BadInput, Home, Identity, Peer, files};
 use alibi_directory::Follower;
 use alibi_directory::calls::GetLogShards;
 use alibi_records::Network;
+use alibi_records::succession::Succession;
 use alibi_records::witness::{GroupName, Held, Reading, WitnessSet};
 use alibi_replica::{Group, GroupError, Unavailable, Witnesses};
 use alibi_rpc::{Call, Error, Node};
@@ -63,7 +64,8 @@ impl Shards {
                 sleep(ASK_A_SHARD_AFTER).await;
                 let listed =
                     listed_shards(&node, &Group::new(&node, &network.directory_peers()), BTreeMap::new()).await;
-                newer_witnesses(&listed.ok()?, &network, None).await
+                let (shards, successions) = listed.ok()?;
+                newer_witnesses(&shards, &network.following(&successions), None).await
             };
             let reading = tokio::select! {
                 reading = read_registers(&node, &network, patience) => reading,
@@ -75,11 +77,12 @@ impl Shards {
             let mut registers = reading.as_ref().map(Reading::groups).unwrap_or_default();
             let directory = registers.remove(&GroupName::Directory).map(|held| held.voters());
             let directory = Group::new(&node, &directory.unwrap_or(network.directory_peers()));
-            let shards = match listed_shards(&node, &directory, registers).await {
+            let (shards, successions) = match listed_shards(&node, &directory, registers).await {
                 Err(why) if network.witnesses.is_none() || why.is::<NoMajority>() => return Err(why),
                 Err(why) => return reading.and(Err(why)),
-                Ok(shards) => shards,
+                Ok(listed) => listed,
             };
+            network = network.following(&successions);
             match newer_witnesses(&shards, &network, reading.as_ref().ok()).await {
                 Some(set) => network.witnesses = Some(set),
                 None => return Ok(Self { witnesses: reading?.set, shards, directory, node, network }),
@@ -114,6 +117,23 @@ impl Shards {
         let shards = with_registers(node, (0..count).map(|shard| roster.log_replicas(shard)).collect(), registers)?;
         let directory = Group::new(node, &network.directory_peers());
         Ok(Self { shards, directory, witnesses: reading.set, node: node.clone(), network })
+    }
+
+    /// The reader's `network.toml`, with the keys that have succeeded its own.
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    /// Writes those into her file, so that it verifies what she is given from now on.
+    pub fn keep_keys(&self, home: &Home) -> anyhow::Result<()> {
+        let (file, Network { operator_keys, log_keys, retired, .. }) = (Network::of(home)?, self.network.clone());
+        if operator_keys.len() > file.operator_keys.len() && operator_keys.starts_with(&file.operator_keys) {
+            let written =
+                files::write_toml(&home.network_path(), &Network { operator_keys, log_keys, retired, ..file });
+            written
+                .with_context(|| format!("cannot write the network's new keys to {}", home.network_path().display()))?;
+        }
+        Ok(())
     }
 
     pub fn numbers(&self) -> std::ops::Range<u16> {
@@ -166,9 +186,9 @@ async fn listed_shards(
     node: &Node,
     directory: &Group,
     registers: BTreeMap<GroupName, Held>,
-) -> anyhow::Result<Vec<(Group, Option<Held>)>> {
+) -> anyhow::Result<(Vec<(Group, Option<Held>)>, Vec<Succession>)> {
     let listed = directory.call_any(&GetLogShards, DIRECTORY_TIME).await;
-    let listed = match listed {
+    let (listed, successions) = match listed {
         Err(GroupError::Rpc(Error::Denied)) => listed.context("cannot find the log (is this key enrolled?)"),
         Err(
             GroupError::Rpc(Error::TooLarge | Error::Malformed)
@@ -176,7 +196,7 @@ async fn listed_shards(
         ) => listed.context("cannot find the log"),
         _ => listed.context(NoMajority),
     }?;
-    with_registers(node, listed, registers)
+    Ok((with_registers(node, listed, registers)?, successions))
 }
 
 fn with_registers(

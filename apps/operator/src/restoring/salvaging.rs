@@ -110,11 +110,7 @@ impl Folder {
 
 /// A replica may have set older disks aside in its own. One that never held anything is none.
 fn disks_in(data: &Path) -> Vec<PathBuf> {
-    let has_anything = |disk: &PathBuf| {
-        disk.join("manifest").exists()
-            || ["files", "wal"].iter().any(|part| entries(&disk.join(part), "").next().is_some())
-    };
-    entries(data, "aside").chain([data.into()]).filter(has_anything).collect()
+    entries(data, "aside").chain([data.into()]).filter(|disk| !Source::is_nothing(disk)).collect()
 }
 
 fn is_damaged(data: &Path) -> bool {

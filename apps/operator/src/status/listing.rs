@@ -235,7 +235,7 @@ impl Listing {
         let wide = self.anchors.iter().filter(|it| it.proved_from.is_some() && it.widened_m > MOST_WIDENED_M);
         let wide = wide.map(|Anchor { name, key, widened_m, .. }| {
             let why = format!(
-                "its disc is {} km wider since it rebooted, too wide for some policies: check its place, and `resurvey` it",
+                "its disc is {} km wider than its survey, too wide for some policies: check its place, and `resurvey` it",
                 widened_m / 1000
             );
             Cause::PlaceUnconfirmed.of(format!("anchor {name} ({key:?})"), why)

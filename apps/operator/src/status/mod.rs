@@ -135,6 +135,13 @@ impl Session {
                  `alibi desk spare`, or give the story a second editor"
             )
         }));
+        notes.extend(Some(self.folder.nodes_with_earlier_keys()?).filter(|it| !it.is_empty()).map(|homes| {
+            format!(
+                "copies of this folder from before `change-keys` have the own keys of {}: to shut out whoever kept one, \
+                 replace those nodes",
+                homes.join(", ")
+            )
+        }));
         for (replica, last_day) in outdated {
             let (name, advice) = (
                 format!("the log replica at {}", replica.address),

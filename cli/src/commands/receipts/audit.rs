@@ -136,9 +136,11 @@ impl Audit {
 
         let may_wait = first.is_none();
         let editor = Editor::connect(network.clone(), identity.clone()).await?.as_of(first);
+        let (home, network) = (Home::new(&self.home), editor.shards().network());
+        editor.shards().keep_keys(&home)?;
         let reading = editor.begin(filter).await?;
         if editor.disowned().is_of(network) {
-            editor.disowned().keep_at(&Disowned::path_beside(&Home::new(&self.home).network_path()), network)?;
+            editor.disowned().keep_at(&Disowned::path_beside(&home.network_path()), network)?;
         }
         if reading.scope != *filter {
             eprintln!("This key may not read {filter}. The audit covers only {}.", reading.scope);

@@ -11,7 +11,7 @@ use alibi_records::receipts::Cosigners;
 use alibi_records::{Disowned, Network};
 use alibi_verify::{Certificate, Contents, Found, Measure};
 
-use super::verify::{NO_LIST, checked_against};
+use super::verify::{NO_LIST, NOT_TRUSTED, checked_against};
 use crate::commands::letters::plain;
 
 /// A file that must be one of the item's.
@@ -26,7 +26,7 @@ pub fn verify(
     certificate: &Certificate,
     folder: &Path,
     given: &[Given],
-    network: &Network,
+    (network, trusts_retired): (&Network, bool),
     disowned: Option<&Disowned>,
     cosigners: &Cosigners,
 ) -> anyhow::Result<bool> {
@@ -43,8 +43,10 @@ pub fn verify(
     if cosigners.are_needed() {
         writeln!(out, "Enough of your cosigners have signed a checkpoint of the log that has this item.")?;
     }
-    let mut passes = certified.word.content().is_proved();
+    let is_vouched = trusts_retired || !certified.is_by_retired_key;
+    let mut passes = is_vouched && certified.word.content().is_proved();
     match passes {
+        false if !is_vouched => writeln!(out, "{NOT_TRUSTED}")?,
         true => writeln!(out, "The certificate holds.")?,
         false => writeln!(out, "The certificate is genuine, but FAILS to show that all of the content was Proved.")?,
     }

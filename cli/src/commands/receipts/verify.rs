@@ -50,10 +50,16 @@ pub struct Verify {
     /// How many of those cosigners are enough [default: all]
     #[arg(long, value_name = "NUMBER", requires = "cosigner")]
     cosigners_needed: Option<usize>,
+    /// Take the word of a key of the log's that has been retired, because you have had the file since before then
+    #[arg(long)]
+    trust_retired: bool,
 }
 
-const RETIRED: &str = "The log's key that signed this has since been retired, and whoever has it could have forged this. A \
-                       new export has the present key's word.";
+const RETIRED: &str =
+    "The log's key that signed this has since been retired, and whoever has it could have forged this.";
+
+pub const NOT_TRUSTED: &str = "It FAILS, since only a retired key vouches for it. An editor's next audit or fetch gets the \
+    present key's word. If you have had this very file since before the change of keys, add --trust-retired.";
 
 pub fn checked_against(time: &str) -> String {
     format!("Checked against the anchors that the operator had disowned by {time}.")
@@ -85,14 +91,17 @@ impl Verify {
             let Trust::Network(network) = &trust else {
                 return Err(BadInput::new("a certificate needs --network, and has no fingerprint").into());
             };
-            let folder = files::folder_of(&self.file);
-            return super::certificate::verify(&certificate, folder, &given, network, disowned.as_ref(), &cosigners);
+            let (folder, trust) = (files::folder_of(&self.file), (network, self.trust_retired));
+            return super::certificate::verify(&certificate, folder, &given, trust, disowned.as_ref(), &cosigners);
         }
         if !given.is_empty() {
             return Err(files::blame(&self.file, "it is not a certificate, and only a certificate lists files").into());
         }
-        let checked = verify_with(start.chain(rest), trust, later, disowned.as_ref(), cosigners)
+        let mut checked = verify_with(start.chain(rest), trust, later, disowned.as_ref(), cosigners)
             .map_err(|why| files::blame(&self.file, why))?;
+        let is_by_retired_key = checked.is_by_retired_key;
+        // With no network.toml, a fingerprint is all that she trusts.
+        checked.is_by_retired_key &= !self.trust_retired && self.network.is_some();
 
         let out = &mut io::stdout().lock();
         let Checked { proved, unproved, speeds, by_released_rule, described, failed, failures, bundle, as_of, .. } =
@@ -113,7 +122,7 @@ impl Verify {
         if *by_released_rule > 0 && bundle.is_none() {
             writeln!(out, "{}.", released_rule(*by_released_rule))?;
         }
-        if checked.is_by_retired_key {
+        if is_by_retired_key {
             writeln!(out, "{RETIRED}")?;
         }
         if let Some(Sealed { by, editor_on, fingerprint, report }) = bundle {
@@ -132,6 +141,9 @@ impl Verify {
             (Some(time), _) => writeln!(out, "{}", checked_against(time))?,
             (None, Some(_)) => writeln!(out, "All this is as of the bundle's sealing. {NO_LIST}")?,
             (None, None) => writeln!(out, "All this is as of the day on which each receipt was saved. {NO_LIST}")?,
+        }
+        if checked.is_by_retired_key {
+            writeln!(out, "{NOT_TRUSTED}")?;
         }
         Ok(checked.passed())
     }

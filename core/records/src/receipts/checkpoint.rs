@@ -65,9 +65,11 @@ impl Checkpoint {
         signers.map(|key| network.last_day_of(key)).collect::<Option<Vec<_>>>()?.into_iter().max()
     }
 
-    /// The network's log keys, as a cosigner of this origin must be given them.
+    /// The log's keys that are not retired, as a cosigner of this origin must be given them.
     pub fn verifier_keys(&self, network: &Network) -> Vec<String> {
-        network.log_keys.iter().map(|key| log_key(self.origin(), key).to_string()).collect()
+        let mut keys = network.unretired().log_keys;
+        keys.dedup();
+        keys.iter().map(|key| log_key(self.origin(), key).to_string()).collect()
     }
 
     /// The body of `tlog-witness`'s `add-checkpoint`, for a cosigner that holds a tree of `old` leaves.

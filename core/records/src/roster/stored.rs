@@ -7,6 +7,7 @@ use alibi_proof::Disc;
 use serde::{Deserialize, Serialize};
 
 use crate::receipts::Day;
+use crate::succession::NewLogKey;
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -26,7 +27,7 @@ pub enum Role {
     Disowned { from: Day },
     SignedEditor { stories: Option<Vec<String>>, signatures: Vec<Signature> },
     Spare { editor: PublicKey, stories: Option<Vec<String>>, signature: Signature, is_apart: bool },
-    Operator { after: PublicKey, signature: Signature },
+    Operator { after: PublicKey, log: NewLogKey, signature: Signature },
 }
 
 impl From<super::Role> for Role {
@@ -47,7 +48,7 @@ impl From<super::Role> for Role {
             super::Role::Spare { editor, stories, signature, is_apart } => {
                 Self::Spare { editor, stories, signature, is_apart }
             }
-            super::Role::Operator { after, signature } => Self::Operator { after, signature },
+            super::Role::Operator { after, log, signature } => Self::Operator { after, log, signature },
             super::Role::Banned => Self::Banned,
             super::Role::Disowned { from } => Self::Disowned { from },
         }
@@ -72,7 +73,7 @@ impl From<Role> for super::Role {
             Role::Spare { editor, stories, signature, is_apart } => {
                 Self::Spare { editor, stories, signature, is_apart }
             }
-            Role::Operator { after, signature } => Self::Operator { after, signature },
+            Role::Operator { after, log, signature } => Self::Operator { after, log, signature },
             Role::Banned => Self::Banned,
             Role::Disowned { from } => Self::Disowned { from },
         }

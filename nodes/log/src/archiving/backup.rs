@@ -104,7 +104,7 @@ impl Copier {
         for object in catalogue.dropped() {
             if !self.whole.contains(&object.hash) && !self.missed.contains(&object.hash) {
                 let (own, is_refused) =
-                    (Packer::when_needed(held, object, &catalogue.key), std::cell::Cell::new(false));
+                    (Packer::when_needed(held, object, catalogue.key_of(object)), std::cell::Cell::new(false));
                 let fetch = |chunk| {
                     let call = Some(GetChunk(object.clone(), chunk)).filter(|_| !is_refused.get())?;
                     let reply = self.runtime.block_on(self.shard.call_any(&call, CALL_TIME));
@@ -137,9 +137,9 @@ impl Copier {
     fn finish(&self, copy: &alibi_replica::Source, shard: u16) -> anyhow::Result<()> {
         let Some(catalogue) = &self.last else { return Ok(()) };
         let archive = self.open()?;
-        let (log, key) = (copy.replay::<Log>(&Limits::FORMAT_1)?, &catalogue.key);
-        let copied = catalogue.in_custody(Custody::Copied).map(|object| object.contents.clone());
-        for contents in copied.chain(log.uncopied()) {
+        let log = copy.replay::<Log>(&Limits::FORMAT_1)?;
+        let copied = catalogue.in_custody(Custody::Copied).map(|it| (it.contents.clone(), catalogue.key_of(it)));
+        for (contents, key) in copied.chain(log.uncopied().map(|contents| (contents, &catalogue.key))) {
             let packer = Packer::new(log.files(), contents, key)?;
             let failed = archive.mend(&packer.keyed, &[0], |chunk| packer.chunk(chunk)).failed;
             failed.into_values().try_for_each(|why| Err(io::Error::other(why)))?;

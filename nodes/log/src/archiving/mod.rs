@@ -39,6 +39,7 @@ use crate::keeping::{Lead, Strays};
 use crate::machine::{Archival, Command, Log};
 use crate::reading::Reading;
 use crate::store::{Archive, Catalogue};
+pub use crate::store::{Key, Keyed, Object, SEALED_BYTES};
 
 const PAUSE: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);

@@ -7,6 +7,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Keeper;
 use super::settings::COPIES;
+use crate::keeping::Lead;
 use crate::machine::Archival;
 use crate::store::{Contents, Object, Packer};
 
@@ -33,6 +34,12 @@ impl Keeper {
             return Ok(());
         }
         sleep(REST_AN_OBJECT * self.catalogue().await?.entries.len() as u32).await;
+        // It is ordered here, so that it comes between no object's sealing and the word that it was copied.
+        let own = self.log.signing_key.public();
+        let place = self.log.network.log_keys.iter().rposition(|key| *key == own).unwrap_or_default();
+        if let Some(rekeying) = self.local(|log| log.rekeying(self.log.key(), place))? {
+            self.order(rekeying).await?;
+        }
         let mut outcome = Ok(());
         for contents in self.local(|log| Vec::from_iter(log.uncopied().take(AT_ONCE)))? {
             outcome = self.copy(contents).await.and(outcome);

@@ -38,7 +38,7 @@ impl Keeper {
             (self.local(|log| log.files().clone())?, self.sound_stores(), catalogue.keyed(object));
         let among = stores.clone();
         let mend = move |archive: &Arc<Archive>| {
-            let on_disk = Packer::when_needed(&files, &keyed.object, &catalogue.key);
+            let on_disk = Packer::when_needed(&files, &keyed.object, catalogue.key_of(&keyed.object));
             // A store that is full, and so does not count, may still be read.
             archive.mend(&keyed, &among, |chunk| on_disk(chunk).or_else(|| archive.chunk(&keyed, chunk).ok()))
         };

@@ -25,7 +25,8 @@ pub fn read_tombstones(lead: &impl Lead, store: &Store, stock: &BTreeMap<String,
         return Ok(());
     };
     let (folder, mut buried) = (catalogue.key.folder, catalogue.buried());
-    for name in tombstones_in(store, folder)?.into_keys().filter(|name| !catalogue.tombstones.contains_key(name)) {
+    let known = BTreeSet::from_iter(keys.iter().flat_map(|key| catalogue.tombstones.values().map(|it| it.name(key))));
+    for name in tombstones_in(store, folder)?.into_keys().filter(|name| !known.contains(name)) {
         let sealed = store.read(&Tombstone::path(folder, name), Tombstone::MOST_BYTES)?;
         let tombstone = keys.iter().find_map(|key| Tombstone::open(name, &sealed, key));
         if let Some(tombstone) = tombstone.filter(|it| !it.objects.is_subset(&buried)) {

@@ -30,13 +30,15 @@ pub enum Archival {
     Drop(Object),
     /// Whether some store has a sound copy of an object that was dropped.
     Checked(ObjectId, bool),
-    /// This and those that follow are only in what release 0.8 has logged.
+    /// This and the next five are only in what release 0.8 has logged.
     Spare(u64, Vec<Filter>),
     TakeBack(Box<TakenBack>),
     Bring(String, ByteBuf),
     PruneStrays(Day),
     SavedAgain(u64),
     LetStray(Hash),
+    /// New objects get this key, which comes from the log's signing key at that place in `network.toml`. Release 0.8 had none.
+    Rekey(Key, usize),
 }
 
 impl Archival {
@@ -64,6 +66,14 @@ impl Log {
             Archival::Begin { key, level } => {
                 let cut = Cut::after(self.state.tree.size(), level);
                 self.state.catalogue.get_or_insert(Catalogue::new(key, cut).into());
+            }
+            Archival::Rekey(key, place) => {
+                let later = &mut self.state.later;
+                if let Some(catalogue) = self.state.catalogue.as_mut().filter(|_| place > later.key_place) {
+                    later.keys.retain(|other| *other != catalogue.key);
+                    later.keys.push(Arc::make_mut(catalogue).rekey(key));
+                    later.key_place = place;
+                }
             }
             Archival::Seal(start) if self.open_segment().is_some_and(|open| open.leaves.start == start) => {
                 self.seal_unless_resuming()
@@ -128,6 +138,11 @@ impl Log {
 
     pub(super) fn read_recent(files: &Files, state: &State, leaves: u64) -> io::Result<Recent> {
         Recent::read(files, &state.segments, |segment| state.is_on_disk(segment), leaves)
+    }
+
+    /// What a leader that has this key must order before it copies anything. One that has yet to restart orders nothing.
+    pub fn rekeying(&self, key: Key, place: usize) -> Option<Archival> {
+        (place > self.state.later.key_place).then_some(Archival::Rekey(key, place))
     }
 
     pub fn open_segment(&self) -> Option<&Segment> {

@@ -55,8 +55,10 @@ pub struct Later {
     /// The highest that it has given or learned of.
     pub last_cut: u64,
     pub resuming: Option<Resuming>,
-    /// Those with which another history of the shard may have begun an archive.
+    /// Those with which it, or another history of it, may have sealed objects.
     pub keys: Vec<Key>,
+    /// That of the last [`Rekey`](super::Archival::Rekey).
+    pub key_place: usize,
     /// The latest.
     pub staging: Staging,
 }

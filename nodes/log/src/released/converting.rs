@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use alibi_base::{Hash, Identity};
 use alibi_directory::retention::{Body, Entry, Ledger, Place, Prune, Reach};
-use alibi_records::receipts::Day;
+use alibi_records::receipts::{Day, SessionId};
 use alibi_records::witness::Epoch;
 
 use super::{Finished, Hold, Legacy, Orders, Pruning};
@@ -21,17 +21,34 @@ struct Conversion<'a> {
     orders: Orders,
     finished: &'a [Finished],
     standing: Vec<Filter>,
+    followed: &'a [Followed],
     ledger: Ledger,
 }
 
+/// A hold with dates, and the sessions that an audit of those would follow to other days.
+pub type Followed = (Filter, BTreeSet<SessionId>);
+
 impl Orders {
+    /// The holds with dates that stand, or stood at a finished prune.
+    pub fn dated_holds(&self, shards: &[Legacy], finished: &[Finished]) -> Vec<Filter> {
+        let named = shards.iter().map(|shard| &shard.orders).chain([self]).flat_map(|it| it.holds.values());
+        let all = named.flat_map(|hold| &hold.filter).chain(finished.iter().flat_map(|it| &it.holds));
+        distinct(all.filter(|hold| hold.from.or(hold.to).is_some()).cloned())
+    }
+
     /// The entries for running shards, with these orders of the operator's folder.
-    pub fn convert(&self, shards: &[Legacy], finished: &[Finished], today: Day, operator: &Identity) -> Ledger {
+    pub fn convert(
+        &self,
+        shards: &[Legacy],
+        (finished, followed): (&[Finished], &[Followed]),
+        today: Day,
+        operator: &Identity,
+    ) -> Ledger {
         let mut orders = self.clone();
         shards.iter().for_each(|shard| orders.learn(&shard.orders));
         let is_newest = |(name, hold): &(&String, &Hold)| hold.version == orders.holds[*name].version;
         let holds = shards.iter().map(|shard| &shard.orders).chain([self]).flat_map(|it| &it.holds).filter(is_newest);
-        let mut conversion = Conversion::new(operator, orders.clone(), finished, holds);
+        let mut conversion = Conversion { followed, ..Conversion::new(operator, orders.clone(), finished, holds) };
         for shard in shards {
             let kept = BTreeSet::from_iter(shard.kept());
             conversion.add_prunings(shard, &kept);
@@ -88,7 +105,8 @@ impl<'a> Conversion<'a> {
         finished: &'a [Finished],
         holds: impl Iterator<Item = (&'b String, &'b Hold)>,
     ) -> Self {
-        let mut conversion = Self { operator, orders, finished, standing: Vec::new(), ledger: Ledger::default() };
+        let mut conversion =
+            Self { operator, orders, finished, standing: Vec::new(), followed: &[], ledger: Ledger::default() };
         for (name, Hold { version, filter }) in holds {
             if let Some(filter) = filter {
                 conversion.standing.push(filter.clone());
@@ -104,11 +122,16 @@ impl<'a> Conversion<'a> {
         self.ledger.add([Entry::sign(id, body, self.operator)]);
     }
 
-    /// Nobody knows which sessions a hold with dates followed then, so these have no dates.
+    /// A hold loses its dates unless it is known which sessions it follows.
     fn keeps<'b>(&self, then: impl IntoIterator<Item = &'b Filter>) -> Vec<Filter> {
-        let undated = |hold: &Filter| Filter { from: None, to: None, ..hold.clone() };
-        let all = then.into_iter().map(undated).chain(self.standing.iter().map(undated));
-        BTreeMap::from_iter(all.map(|keep| (Hash::of("alibi keep", &keep), keep))).into_values().collect()
+        let keeps_of = |hold: &Filter| match self.followed.iter().find(|(dated, _)| dated == hold) {
+            Some((_, sessions)) if sessions.is_empty() => vec![with_eve(hold)],
+            Some((_, sessions)) => {
+                vec![with_eve(hold), Filter { sessions: Some(sessions.clone()), ..Filter::default() }]
+            }
+            None => vec![Filter { from: None, to: None, ..hold.clone() }],
+        };
+        distinct(then.into_iter().flat_map(keeps_of).chain(self.standing.iter().flat_map(keeps_of)))
     }
 
     /// Those that stood at any finished prune of that day.
@@ -187,6 +210,10 @@ impl Finished {
         let last_met = self.last_met?.0.checked_sub(spares_last_day.into())?;
         Some(Day(0)..=Day(self.before.min(self.ordered_on).0.checked_sub(1)?.min(last_met)))
     }
+}
+
+fn distinct(filters: impl Iterator<Item = Filter>) -> Vec<Filter> {
+    BTreeMap::from_iter(filters.map(|keep| (Hash::of("alibi keep", &keep), keep))).into_values().collect()
 }
 
 fn reach(own: &Legacy, days: RangeInclusive<Day>, spared: &BTreeSet<Place>) -> Reach {

@@ -25,7 +25,7 @@ pub struct Catalogue {
     /// By name.
     #[serde(skip)]
     pub tombstones: BTreeMap<Hash, Arc<Tombstone>>,
-    /// Of the adopted objects that another history of the shard sealed under a key of its own.
+    /// Of the objects from before a change of keys, or from another history of the shard.
     #[serde(skip)]
     pub other_keys: BTreeMap<Hash, Key>,
 }
@@ -76,8 +76,19 @@ impl Catalogue {
         self.entries.values().map(|entry| entry.object.hash).chain(self.pruned.iter().copied()).collect()
     }
 
+    /// Each object keeps the key that it has. Returns the one that is replaced.
+    pub fn rekey(&mut self, key: Key) -> Key {
+        let keys = self.entries.values().map(|entry| (entry.object.hash, *self.key_of(&entry.object)));
+        self.other_keys = keys.filter(|(_, own)| *own != key).collect();
+        std::mem::replace(&mut self.key, key)
+    }
+
+    pub fn key_of(&self, object: &Object) -> &Key {
+        self.other_keys.get(&object.hash).unwrap_or(&self.key)
+    }
+
     pub fn keyed(&self, object: &Object) -> Keyed {
-        Keyed::new(object.clone(), self.other_keys.get(&object.hash).unwrap_or(&self.key))
+        Keyed::new(object.clone(), self.key_of(object))
     }
 
     pub fn has_dropped(&self, id: ObjectId) -> bool {

@@ -92,17 +92,26 @@ impl Found {
 }
 
 impl View {
-    /// Compares a found segment, whose whole tiles have these roots, with each here that began as it did.
+    /// Compares a found segment, whose tiles have these roots, with each here that began as it did.
     ///
-    /// One that is lost from the archive counts as none, since the found one may be its last copy.
+    /// One that is lost from the archive counts as none, since the found one may be its last copy. Of one that was deleted,
+    /// the tree still tells whether the found one is the very same.
     pub fn likenesses(&mut self, found: &Segment, tiles: &[Hash]) -> Result<Vec<Likeness>, ReadError> {
-        let is_kin = |own: &&Segment| {
-            (own.day, own.stamp, own.place().start) == (found.day, found.stamp, found.place().start)
-                && own.pruned.is_none()
-                && !self.source().is_lost(&own.runs_file())
-        };
+        let is_kin =
+            |own: &&Segment| (own.day, own.stamp, own.place().start) == (found.day, found.stamp, found.place().start);
         let mut likenesses = Vec::new();
         for own in Vec::from_iter(self.segments().iter().filter(is_kin).cloned()) {
+            if own.pruned.is_some() {
+                let mut tree = super::tree::Reader::new(self.source());
+                let roots = (own.leaves.start..own.end()).step_by(TILE_LEAVES as usize);
+                if roots.map(|first| tree.perfect(first, TILE_LEVEL).ok()).eq(tiles.iter().copied().map(Some)) {
+                    likenesses.push(Likeness { tiles: tiles.len() as u64, next: Vec::new() });
+                }
+                continue;
+            }
+            if self.source().is_lost(&own.runs_file()) {
+                continue;
+            }
             let (roots, found_tiles) = (self.whole_tiles(&own)?, tiles.iter().take(found.whole_tiles() as usize));
             let same = roots.iter().zip(found_tiles).take_while(|(own, found)| own == found).count() as u64;
             let first = own.leaves.start + same * TILE_LEAVES;

@@ -5,6 +5,7 @@ use alibi_records::witness::Epoch;
 use super::archiving::Stores;
 use super::world::{World, blank, copy_of, operator};
 use super::*;
+use crate::keeping::holding;
 use crate::released::{Finished, FirstOrders, Orders};
 
 /// With a segment for each of these days and clients.
@@ -43,8 +44,15 @@ fn finished(log: &Log, before: u16, holds: Vec<Filter>) -> Finished {
 
 fn upgrade(log: Log, stores: Stores, finished: &[Finished]) -> World {
     let mut world = World::upgraded(log, stores);
-    let legacy = world.log.get_mut().legacy(0);
-    (world.ledger, world.today) = (Orders::default().convert(&[legacy], finished, Day(201), &operator()), 201);
+    let (log, orders) = (world.log.get_mut(), Orders::default());
+    let (legacies, files, losses) = ([log.legacy(0)], log.source(), Vec::from_iter(log.losses()));
+    let follow = |hold: Filter| {
+        let keep = crate::with_eve(&hold);
+        let keep = Filter { sessions: Some(holding::held(&files, log.segments(), &losses, &keep)?), ..keep };
+        Some((hold, holding::followed(&files, log.segments(), &losses, &keep, Day(201))))
+    };
+    let followed = Vec::from_iter(orders.dated_holds(&legacies, finished).into_iter().filter_map(follow));
+    (world.ledger, world.today) = (orders.convert(&legacies, (finished, &followed), Day(201), &operator()), 201);
     world.learn();
     world.tend();
     world
@@ -116,10 +124,21 @@ fn a_lost_receipt_that_was_held_at_a_prune_of_the_stores_is_salvaged_after_its_r
     assert_eq!(world.left(), [(1, 1)]);
 }
 
-/// Only the operator's folder can tell that copy from one of another history, whose receipts release 0.8 would have kept.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_later_hold_brings_back_nothing_that_release_0_8_pruned_from_another_folder_on_a_day_with_a_loss() {
+fn a_hold_with_only_dates_keeps_of_another_historys_pruned_days_only_its_own_and_the_sessions_that_it_follows() {
+    let (lost, mut log) = (log_of(&[(1, &[1, 2]), (2, &[3])]), log_of(&[(1, &[4]), (9, &[2])]));
+    delete_days(&mut log, &[1]);
+    let finished = finished(&log, 5, Vec::new());
+    let spans = vec![crate::days::Span { first: Day(1), last: Day(2), tree: None }];
+    log.note_lacking(spans);
+    hold(&mut log, "dates", 1, Some(Filter { from: Some(Day(9)), to: Some(Day(9)), ..Filter::default() }));
+    let mut world = upgrade(log, Stores::default(), &[finished]);
+    world.salvage(&lost);
+    assert_eq!(world.left(), [(1, 2), (9, 2)]);
+}
+
+/// The shard, and a copy from before release 0.8 deleted its only segment.
+fn pruned_on_a_day_with_a_loss_and_held_later() -> (World, Log) {
     let mut log = blank();
     restore_as_released(&mut log);
     released(&mut log, &[(1, &[1])]);
@@ -127,8 +146,21 @@ fn known_issue_a_later_hold_brings_back_nothing_that_release_0_8_pruned_from_ano
     delete_days(&mut log, &[1]);
     let finished = finished(&log, 5, Vec::new());
     hold(&mut log, "later", 1, Some(story(1)));
-    let mut world = upgrade(log, Stores::default(), &[finished]);
-    world.salvage(&copy);
+    (upgrade(log, Stores::default(), &[finished]), copy)
+}
+
+#[test]
+fn a_salvage_under_a_later_hold_brings_back_no_segment_that_release_0_8_deleted() {
+    let (mut world, copy) = pruned_on_a_day_with_a_loss_and_held_later();
+    assert_eq!((world.salvage(&copy), world.left()), (0, vec![]));
+}
+
+/// Only the operator's folder can tell that copy from one of another history, whose receipts release 0.8 would have kept.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_restore_under_a_later_hold_brings_back_nothing_that_release_0_8_pruned_from_another_folder() {
+    let (mut world, copy) = pruned_on_a_day_with_a_loss_and_held_later();
+    world.restore(&copy);
     assert_eq!(world.left(), [], "a known issue");
 }
 
@@ -177,7 +209,7 @@ fn the_newest_version_of_each_hold_stands_and_a_tie_keeps_receipts() {
         let (mut log, orders) =
             (blank(), Orders { holds: [("case".into(), state(folder))].into(), pruned: Vec::new() });
         hold(&mut log, "case", shard.0, state(shard).filter);
-        let ledger = orders.convert(&[log.legacy(0)], &[], Day(9), &operator());
+        let ledger = orders.convert(&[log.legacy(0)], (&[], &[]), Day(9), &operator());
         assert!(ledger.holds().count() == stands && ledger.has_converted(0), "{folder:?} {shard:?}");
     }
 }
