@@ -44,3 +44,4 @@ A kept item that the stores lose goes again. One that the bureau removed on purp
 
 A spare that was still in her folder could list her stories' later items. Revoking it with her was the first plan. But a restore can lose the word that a spare has left, after senders have dropped their copies for its sake, and no command enrols a revoked editor's spare again.
 So it stays enrolled and loses its stories, which `admin stories` can give back.
+The first build did that to a newly signed spare too, which counts only from her next fetch, and an older test of a lost laptop caught it. The operator's folder now notes each spare that it signs.

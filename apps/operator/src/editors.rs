@@ -1,6 +1,6 @@
 //! Enrolling editors and their [spares](alibi_records::keyholders), and giving them stories.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use alibi_base::{BadInput, Home, Identity, PublicKey, files};
 use alibi_records::keyholders::SPARE_FILE;
@@ -8,11 +8,11 @@ use alibi_records::receipts::{check_story, same_story};
 use alibi_records::roster::{Member, Role, Roster};
 use anyhow::ensure;
 
-use crate::Session;
 use crate::layout::check_persons_name;
 use crate::people::check_people;
 use crate::session::{Change, find};
 use crate::unfinished::Unfinished;
+use crate::{Folder, Session};
 
 fn check_stories(stories: &Option<Vec<String>>) -> Result<(), BadInput> {
     stories.iter().flatten().try_for_each(|story| check_story(story))
@@ -32,6 +32,13 @@ fn widened(spare: &Member, more: Option<&[String]>) -> Member {
         });
     }
     spare
+}
+
+impl Folder {
+    /// Is there for a spare that was made outside its editor's folder. The directory learns that only at her next fetch.
+    pub(crate) fn mark_of_signed_spare(&self, key: &PublicKey) -> PathBuf {
+        self.home().path().join(format!("keys/spare-{key}"))
+    }
 }
 
 impl Session {
@@ -98,6 +105,7 @@ impl Session {
                 return Ok((Change::default(), same.clone()));
             }
             ensure!(view.roster.get(&key).is_none(), BadInput(format!("{key} is already somebody else's key")));
+            files::write_durably(&self.folder.mark_of_signed_spare(&key), &[])?;
             let spare = Member::spare_of(editor, key, &operator);
             let removed = earlier.iter().map(|it| it.key).collect();
             Ok((Change { enrolled: vec![spare.clone()], removed }, spare))

@@ -90,7 +90,7 @@ impl Session {
                 let mut spare = member.as_spare().filter(|it| removed.contains(&it.editor)).map(|_| member.clone())?;
                 let Role::Spare { stories, is_apart: false, .. } = &mut spare.role else { return None };
                 *stories = Some(Vec::new());
-                Some(spare)
+                Some(spare).filter(|it| !self.folder.mark_of_signed_spare(&it.key).exists())
             };
             let spares = Vec::from_iter(view.roster.members().filter_map(in_her_folder));
             Ok((Change { enrolled: spares.clone(), removed }, (members, spares)))
