@@ -209,7 +209,7 @@ fn verify_passes_nothing_that_only_a_retired_key_of_the_log_vouches_for() {
             files.map(|(file, home)| network.say(&format!("verify {file} --network {home}/network.toml{more}"))),
         )
     };
-    verify(&network, "").into_iter().for_each(|ran| _ = ran.fails(1, "only a retired key"));
+    verify(&network, "").into_iter().for_each(|ran| ran.fails(1, "only a retired key"));
     assert!(verify(&network, " --trust-retired").into_iter().all(|ran| ran.ok().contains("could have forged")));
     network.restart_log();
     network.await_status("log-0");
