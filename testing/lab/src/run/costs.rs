@@ -8,6 +8,7 @@ use alibi_judge::Costs;
 use serde::{Deserialize, Serialize};
 
 use crate::stage::Stage;
+use crate::stage::meters::Spent;
 use crate::stage::processes::Usage;
 
 /// The roles that are the lab's own work, and no node's.
@@ -52,6 +53,9 @@ pub struct Role {
     pub processes: usize,
     /// In the scored time.
     pub cpu_s: f64,
+    /// In the scored time. The Earth's threads are among the lab's here.
+    #[serde(flatten)]
+    pub spent: Spent,
     /// Of all its processes together, at even steps from the start of the scored time to its end.
     pub private_mib: Vec<f64>,
 }
@@ -78,7 +82,8 @@ impl Measured {
             let at = |reading: &Reading| reading.roles.get(name).copied().unwrap_or_default();
             let private_mib = readings.iter().map(|reading| (at(reading).private_bytes as f64 / MIB).round()).collect();
             let cpu_s = usage.cpu.saturating_sub(at(first).cpu).as_secs_f64();
-            (name.to_owned(), Role { processes: usage.processes, cpu_s, private_mib })
+            let spent = usage.spent.since(at(first).spent);
+            (name.to_owned(), Role { processes: usage.processes, cpu_s, spent, private_mib })
         };
         let grew = |count: fn(&Traffic) -> u64| count(&last.traffic) - count(&first.traffic);
         let delivered = grew(|traffic| traffic.delivered);
@@ -102,6 +107,7 @@ impl Measured {
             let role = self.roles.entry(name).or_default();
             role.processes += more.processes;
             role.cpu_s += more.cpu_s;
+            role.spent = role.spent.and(more.spent);
             role.private_mib.resize(role.private_mib.len().max(more.private_mib.len()), 0.0);
             role.private_mib.iter_mut().zip(more.private_mib).for_each(|(sum, mib)| *sum += mib);
         }

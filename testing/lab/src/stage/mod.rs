@@ -6,6 +6,7 @@ mod cores;
 pub mod echo;
 pub mod homes;
 mod lookout;
+pub mod meters;
 pub(crate) mod network;
 mod opening;
 pub mod physics;

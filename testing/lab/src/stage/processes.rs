@@ -11,6 +11,8 @@ use alibi_earth::NodeId;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, kill_process_group, waitid};
 
+use super::meters::{Spent, cpu_time, private_bytes};
+
 /// All children share one process group, apart from the terminal's. A reaper outside it waits on a pipe from this
 /// process, and kills the group when the pipe closes.
 pub struct Processes {
@@ -40,7 +42,8 @@ struct Process {
 pub struct Usage {
     pub processes: usize,
     pub cpu: Duration,
-    /// Resident memory that no other process shares, so without the program's own code.
+    /// Of those that still run.
+    pub spent: Spent,
     pub private_bytes: u64,
 }
 
@@ -118,12 +121,15 @@ impl Processes {
         let state = self.state.lock();
         let mut roles: BTreeMap<_, _> =
             state.spent.iter().map(|(&role, &cpu)| (role, Usage { cpu, ..Usage::default() })).collect();
-        let running: Vec<_> = state.running.values().map(|process| (process.role, process.child.id())).collect();
+        let running = state.running.values().map(|process| (process.role, process.child.id()));
+        let running: Vec<_> = running.chain([("lab", std::process::id())]).collect();
         drop(state);
-        for (role, pid) in running.into_iter().chain([("lab", std::process::id())]) {
+        // The CPU times come first, since the rest takes a while to read.
+        running.iter().for_each(|&(role, pid)| roles.entry(role).or_default().cpu += cpu_time(pid));
+        for (role, pid) in running {
             let usage = roles.entry(role).or_default();
             usage.processes += 1;
-            usage.cpu += cpu_time(pid);
+            usage.spent = usage.spent.and(Spent::by(pid));
             usage.private_bytes += private_bytes(pid).unwrap_or(0);
         }
         roles
@@ -173,15 +179,4 @@ pub fn reap(group: Option<i32>, scratch: Option<&Path>) -> io::Result<()> {
         std::fs::remove_dir_all(scratch)?;
     }
     Ok(())
-}
-
-fn cpu_time(pid: u32) -> Duration {
-    let clock = nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(pid as i32));
-    clock.and_then(nix::time::ClockId::now).map(Duration::from).unwrap_or_default()
-}
-
-fn private_bytes(pid: u32) -> Option<u64> {
-    let statm = std::fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
-    let mut pages = statm.split_whitespace().skip(1).map_while(|count| count.parse::<u64>().ok());
-    Some(pages.next()?.saturating_sub(pages.next()?) * rustix::param::page_size() as u64)
 }
