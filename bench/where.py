@@ -83,17 +83,19 @@ def machines(report: dict[str, Any]) -> None:
     roles["lab"]["cpu_s"] += roles.pop("earth")["cpu_s"]
 
     def row(name: str, role: dict[str, float]) -> list[object]:
-        cores = [role["cpu_s"] - role["kernel_s"], role["kernel_s"], role["queued_s"], role["on_disk_s"]]
+        cores = [role["cpu_s"] - role["kernel_s"], role["kernel_s"], role["queued_s"]]
         each = [f"{role['cpu_s'] * 1e6 / proved:,.0f}", f"{role['turns'] / proved:.2f}"]
         return [name, *(f"{time / seconds:.2f}" for time in cores), *each]
 
     product = {name: role for name, role in roles.items() if name != "lab"}
-    total = {field: sum(role[field] for role in product.values()) for field in ("cpu_s", "kernel_s", "queued_s", "on_disk_s", "turns")}
+    total = {field: sum(role[field] for role in product.values()) for field in ("cpu_s", "kernel_s", "queued_s", "turns")}
     rows = [row(name, role) for name, role in [*product.items(), ("**The product**", total), ("The lab and its Earth", roles["lab"])]]
-    head = ["Role", "Cores computing", "In the kernel", "Threads waiting for a core", "For a disk", "µs a Proved one", "Turns for it"]
+    head = ["Role", "Cores computing", "In the kernel", "Threads waiting for a core", "µs a Proved one", "Turns for it"]
     table(head, rows)
     packets = report["lab"]["earth"]["delivered"] / proved
     print(f"The Earth carried {packets:.1f} packets for each, and polled with nothing to do on {spare_s / seconds:.1f} cores.")
+    idle, on_disk, stolen = (report["lab"]["machine"][name] / seconds for name in ("idle_s", "on_disk_s", "stolen_s"))
+    print(f"{idle:.1f} cores were idle, {on_disk:.1f} waited for a disk, and the host took {stolen:.1f}.")
 
 
 def main() -> None:

@@ -8,7 +8,7 @@ use alibi_judge::Costs;
 use serde::{Deserialize, Serialize};
 
 use crate::stage::Stage;
-use crate::stage::meters::Spent;
+use crate::stage::meters::{Spent, Unused};
 use crate::stage::processes::Usage;
 
 /// The roles that are the lab's own work, and no node's.
@@ -19,15 +19,16 @@ const MIB: f64 = (1 << 20) as f64;
 pub struct Reading {
     roles: BTreeMap<&'static str, Usage>,
     traffic: Traffic,
+    unused: Unused,
 }
 
 impl Reading {
     pub fn take(stage: &Stage) -> Self {
-        let (traffic, mut roles) = (stage.earth.traffic(), stage.processes.usage());
+        let (traffic, unused, mut roles) = (stage.earth.traffic(), Unused::so_far(), stage.processes.usage());
         let cpu = Duration::from_nanos(traffic.cpu_ns);
         roles.entry("lab").and_modify(|lab| lab.cpu = lab.cpu.saturating_sub(cpu));
         roles.insert("earth", Usage { cpu, ..Usage::default() });
-        Self { roles, traffic }
+        Self { roles, traffic, unused }
     }
 }
 
@@ -41,6 +42,9 @@ pub struct Measured {
     pub proving_s: Option<f64>,
     pub roles: BTreeMap<String, Role>,
     pub earth: EarthCosts,
+    /// In the scored time.
+    #[serde(default)]
+    pub machine: Unused,
     /// Nodes that ended although no event killed them.
     pub crashed: Vec<String>,
     pub events_without_a_leader: usize,
@@ -96,11 +100,13 @@ impl Measured {
             over_a_millisecond_late: grew(|traffic| traffic.over_a_millisecond_late),
             spare_s: grew(|traffic| traffic.spare_ns) as f64 / 1e9,
         };
-        Self { hosts: 1, roles: last.roles.iter().map(role).collect(), earth, ..Self::default() }
+        let machine = last.unused.with(first.unused, |last, first| last - first);
+        Self { hosts: 1, roles: last.roles.iter().map(role).collect(), earth, machine, ..Self::default() }
     }
 
     pub fn merge(&mut self, other: Self) {
         self.hosts += other.hosts;
+        self.machine = self.machine.with(other.machine, |own, theirs| own + theirs);
         self.ready_s = self.ready_s.max(other.ready_s);
         self.proving_s = self.proving_s.into_iter().chain(other.proving_s).reduce(f64::max);
         for (name, more) in other.roles {

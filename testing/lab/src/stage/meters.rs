@@ -1,4 +1,4 @@
-//! What the kernel has counted of a process.
+//! What the kernel has counted of a process, and of the machine.
 
 use std::path::Path;
 use std::time::Duration;
@@ -13,8 +13,6 @@ pub struct Spent {
     pub kernel_s: f64,
     /// Ready to run, and waiting for a core.
     pub queued_s: f64,
-    /// Waiting for a disk. It stays 0 unless `kernel.task_delayacct` is set.
-    pub on_disk_s: f64,
     /// How often they were given a core.
     pub turns: f64,
 }
@@ -26,17 +24,14 @@ impl Spent {
     }
 
     fn by_thread(folder: &Path) -> Option<Self> {
-        // These count from the first field after the thread's name.
+        // It counts from the first field after the thread's name.
         const KERNEL: usize = 12;
-        const ON_DISK: usize = 39;
         let read = |name| std::fs::read_to_string(folder.join(name)).ok();
-        let field = |line: &str, index| line.split_whitespace().nth(index)?.parse::<f64>().ok();
         let (stat, schedule) = (read("stat")?, read("schedstat")?);
         let (stat, ticks) = (stat.rsplit_once(") ")?.1, rustix::param::clock_ticks_per_second() as f64);
         Some(Self {
             kernel_s: field(stat, KERNEL)? / ticks,
             queued_s: field(&schedule, 1)? / 1e9,
-            on_disk_s: field(stat, ON_DISK)? / ticks,
             turns: field(&schedule, 2)?,
         })
     }
@@ -53,10 +48,39 @@ impl Spent {
         Self {
             kernel_s: join(self.kernel_s, other.kernel_s),
             queued_s: join(self.queued_s, other.queued_s),
-            on_disk_s: join(self.on_disk_s, other.on_disk_s),
             turns: join(self.turns, other.turns),
         }
     }
+}
+
+/// The time of all the machine's cores in which they ran nothing.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Unused {
+    pub idle_s: f64,
+    /// Idle, while a thread that last ran there waited for a disk.
+    pub on_disk_s: f64,
+    /// Taken by the host of a virtual machine.
+    pub stolen_s: f64,
+}
+
+impl Unused {
+    pub fn so_far() -> Self {
+        let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+        let seconds = |index| field(&stat, index).unwrap_or(0.0) / rustix::param::clock_ticks_per_second() as f64;
+        Self { idle_s: seconds(4), on_disk_s: seconds(5), stolen_s: seconds(8) }
+    }
+
+    pub fn with(self, other: Self, join: fn(f64, f64) -> f64) -> Self {
+        Self {
+            idle_s: join(self.idle_s, other.idle_s),
+            on_disk_s: join(self.on_disk_s, other.on_disk_s),
+            stolen_s: join(self.stolen_s, other.stolen_s),
+        }
+    }
+}
+
+fn field(line: &str, index: usize) -> Option<f64> {
+    line.split_whitespace().nth(index)?.parse().ok()
 }
 
 pub fn cpu_time(pid: u32) -> Duration {
