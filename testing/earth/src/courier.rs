@@ -23,7 +23,7 @@ impl Courier {
     /// With an Earth that has no thread and no socket.
     pub fn new(seed: u64, nodes: Vec<Node>, physics: Arc<dyn Physics>) -> (Self, Earth) {
         let address = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
-        let settings = Settings { address, cores: Vec::new(), optional_cores: 0, seed, hosts: Vec::new(), host: 0 };
+        let settings = Settings { address, cores: Vec::new(), seed, hosts: Vec::new(), host: 0 };
         let earth = Earth::idle(settings, nodes, physics, Vec::new());
         (Self { shared: earth.shared.clone(), links: Links::new(seed).remembering(MOST_LINKS) }, earth)
     }

@@ -23,7 +23,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::process::Child;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -76,8 +76,6 @@ pub struct Settings {
     pub address: SocketAddrV4,
     /// A worker polls on each of these cores. With none, there is one worker, which sleeps between packets.
     pub cores: Vec<usize>,
-    /// So many of the last of those may be [given up](Earth::keep_cores).
-    pub optional_cores: usize,
     pub seed: u64,
     /// Where each host's Earth hears from the others. It is empty if the run has one host.
     pub hosts: Vec<SocketAddr>,
@@ -91,10 +89,6 @@ impl Settings {
 
     fn workers(&self) -> u16 {
         self.cores.len().max(1) as u16
-    }
-
-    fn lasting_workers(&self) -> u16 {
-        self.workers() - self.optional_cores as u16
     }
 }
 
@@ -115,9 +109,6 @@ struct Common {
     physics: Arc<dyn Physics>,
     /// Counts calls of [`Earth::reroute`].
     routing: AtomicU32,
-    /// How many workers are to poll, and how many do. The others have no relays, and sleep.
-    wanted: AtomicU16,
-    polling: AtomicU16,
     /// One for each worker.
     desks: Vec<Desk>,
     /// For each worker, the packets that any other may take.
@@ -167,8 +158,6 @@ impl Earth {
             desks: (0..settings.workers()).map(|_| Desk::default()).collect(),
             racks: (0..settings.workers()).map(|_| Rack::default()).collect(),
             trays,
-            wanted: settings.workers().into(),
-            polling: settings.workers().into(),
             settings,
             nodes,
             physics,
@@ -183,14 +172,7 @@ impl Earth {
     /// The seam for a process that runs the given node.
     pub fn seam(&self, node: NodeId) -> Seam {
         let settings = &self.shared.settings;
-        Seam { earth: settings.address, workers: settings.lasting_workers(), own: self.node(node).address() }
-    }
-
-    /// Keeps the first `count` of its cores. Any other is free once the packets that its worker holds are due.
-    pub fn keep_cores(&self, count: usize) {
-        let settings = &self.shared.settings;
-        let count = (count as u16).clamp(settings.lasting_workers(), settings.workers());
-        self.shared.wanted.store(count, Ordering::Relaxed);
+        Seam { earth: settings.address, workers: settings.workers(), own: self.node(node).address() }
     }
 
     /// If the workers poll, lets a relay's process that has just started share their cores.

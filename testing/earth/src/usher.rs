@@ -13,7 +13,7 @@ use rustix::thread::{CpuSet, sched_setaffinity};
 use crate::{Common, NodeId};
 
 /// How often a relay that is starting is looked at.
-pub(crate) const LOOK_EVERY: Duration = Duration::from_millis(10);
+const LOOK_EVERY: Duration = Duration::from_millis(10);
 const BALANCE_EVERY: Duration = Duration::from_millis(200);
 /// Two cores are left alone while their spare shares differ by less than this.
 const TOLERANCE: f64 = 0.06;
@@ -82,9 +82,7 @@ pub(crate) fn pin(thread: Option<Pid>, core: usize) -> rustix::io::Result<()> {
 pub(crate) struct Usher<'a> {
     shared: &'a Common,
     seated: foldhash::HashMap<NodeId, Guest>,
-    dealt: usize,
-    /// How many workers have relays.
-    workers: u16,
+    admitted: usize,
     /// For each worker, its spare time so far at the last look.
     spare_ns: Vec<u64>,
 }
@@ -101,8 +99,7 @@ struct Bench {
 
 impl<'a> Usher<'a> {
     pub fn new(shared: &'a Common) -> Self {
-        let workers = shared.settings.workers();
-        Self { shared, seated: Default::default(), dealt: 0, workers, spare_ns: vec![0; workers.into()] }
+        Self { shared, seated: Default::default(), admitted: 0, spare_ns: vec![0; shared.desks.len()] }
     }
 
     /// A relay is seated once it first sleeps. The milliseconds that starting takes are thus spent elsewhere, and a
@@ -114,8 +111,9 @@ impl<'a> Usher<'a> {
             starting.extend(arrivals.try_iter());
             starting.retain(|&(relay, guest)| match guest.is_asleep() {
                 Some(true) => {
+                    self.admitted += 1;
                     self.seated.insert(relay, guest);
-                    self.deal(relay);
+                    self.seat(relay, (self.admitted % self.shared.desks.len()) as u16);
                     false
                 }
                 still_starting => still_starting.is_some(),
@@ -123,26 +121,8 @@ impl<'a> Usher<'a> {
             if balanced.elapsed() >= BALANCE_EVERY {
                 let benches = self.look(std::mem::replace(&mut balanced, Instant::now()).elapsed());
                 moves(benches).into_iter().for_each(|(relay, worker)| self.seat(relay, worker));
-                self.resize();
             }
         }
-    }
-
-    /// A worker stops polling only when its relays have left, and one that starts gets some at the next look.
-    fn resize(&mut self) {
-        let shared = self.shared;
-        let before = std::mem::replace(&mut self.workers, shared.wanted.load(Ordering::Relaxed));
-        if self.workers < before {
-            let must_leave = |&relay: &NodeId| shared.node(relay).seat.worker() >= Some(self.workers);
-            let leaving: Vec<_> = self.seated.keys().copied().filter(must_leave).collect();
-            leaving.into_iter().for_each(|relay| self.deal(relay));
-        }
-        shared.polling.store(self.workers, Ordering::Relaxed);
-    }
-
-    fn deal(&mut self, relay: NodeId) {
-        self.dealt += 1;
-        self.seat(relay, (self.dealt % usize::from(self.workers)) as u16);
     }
 
     fn seat(&self, relay: NodeId, worker: u16) {
@@ -164,7 +144,6 @@ impl<'a> Usher<'a> {
                 benches[usize::from(worker)].relays.push((packets, relay));
             }
         }
-        benches.truncate(self.workers.into());
         benches
     }
 }

@@ -110,7 +110,6 @@ impl Worker {
     }
 
     pub fn run(self) {
-        rustix::thread::set_current_timer_slack(NonZero::new(1)).expect("any thread may sharpen its timers");
         match self.shared.settings.cores.get(usize::from(self.index)) {
             Some(&core) => self.run_polling(core),
             None => self.run_sleeping(),
@@ -121,12 +120,6 @@ impl Worker {
         usher::pin(None, core).expect("the core is one of this process's");
         let mut began_ns = clock::raw_ns();
         while !self.shared.stopping.load(Ordering::SeqCst) {
-            if self.index >= self.shared.polling.load(Ordering::Relaxed) {
-                // It still has what it held, and a relay that has moved sends here until it next hears a packet.
-                self.turn();
-                self.wait(Some(usher::LOOK_EVERY));
-                continue;
-            }
             let moved = self.turn() || self.help();
             std::thread::yield_now();
             let ended_ns = clock::raw_ns();
@@ -138,13 +131,14 @@ impl Worker {
     }
 
     fn run_sleeping(mut self) {
+        rustix::thread::set_current_timer_slack(NonZero::new(1)).expect("any thread may sharpen its timers");
         // A real network doesn't wait for a CPU. Without the privilege the worker runs as any thread does, and its
         // lateness shows in the report.
         let ahead_of_all = ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::Fifo);
         let _unprivileged = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, ahead_of_all);
         while !self.shared.stopping.load(Ordering::SeqCst) {
             self.turn();
-            self.wait(None);
+            self.wait();
         }
     }
 
@@ -279,7 +273,7 @@ impl Worker {
         desk.traffic.lock().add(std::mem::take(&mut self.traffic));
     }
 
-    fn wait(&self, longest: Option<Duration>) {
+    fn wait(&self) {
         let trunk = self.trunk.as_ref().map(|(trunk, _)| trunk);
         let due_ns = [
             self.rack().next_due_ns(),
@@ -291,7 +285,6 @@ impl Worker {
         .flatten()
         .min();
         let until_due = due_ns.map(|due_ns| Duration::from_nanos(due_ns.saturating_sub(clock::raw_ns())));
-        let until_due = until_due.into_iter().chain(longest).min();
         match until_due {
             Some(Duration::ZERO) => {}
             Some(soon) if soon < NAP => std::thread::sleep(NAP),

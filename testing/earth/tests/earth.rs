@@ -56,14 +56,8 @@ impl Lab {
             Node::new(usize::from(n) % count, vec![address(n), address(n + NODES)], [0.0, n.into()], capacity)
         };
         let earth = |host| {
-            let settings = Settings {
-                address: free_port(),
-                cores: cores.to_vec(),
-                optional_cores: if count == 1 { cores.len().saturating_sub(1) } else { 0 },
-                seed: 1,
-                hosts: hosts.clone(),
-                host,
-            };
+            let settings =
+                Settings { address: free_port(), cores: cores.to_vec(), seed: 1, hosts: hosts.clone(), host };
             Earth::start(settings, (0..NODES).map(node).collect(), Arc::new(Line)).unwrap()
         };
         let earths: Vec<_> = (0..count).map(earth).collect();
@@ -127,34 +121,12 @@ fn a_round_trip_is_never_early_and_its_client_s_host_knows_its_routes() {
     }
 }
 
-fn cores_of(process: Option<Pid>) -> Vec<usize> {
-    let allowed = sched_getaffinity(process).unwrap();
-    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect()
-}
-
-#[test]
-fn a_worker_that_gives_up_its_core_sends_its_relays_away_and_no_packet_is_lost_or_early() {
-    let cores: Vec<_> = cores_of(None).into_iter().cycle().take(2).collect();
-    let lab = Lab::polling_on(&cores, 1);
-    let mut stand_ins = [1, 2, 3].map(|_| Command::new("cat").stdin(Stdio::piped()).spawn().unwrap());
-    (1..).zip(&stand_ins).for_each(|(relay, stand_in)| lab.earths[0].seat(relay, stand_in));
-    let mut tags = 1..;
-    let mut load_until = |is_seat: &dyn Fn(usize) -> bool| {
-        let start = Instant::now();
-        while !stand_ins.iter().all(|it| matches!(cores_of(Some(Pid::from_child(it)))[..], [core] if is_seat(core))) {
-            assert!(start.elapsed() < PATIENCE && lab.round_trip(tags.next().unwrap()) >= Duration::from_millis(8));
-        }
-    };
-    load_until(&|core| cores.contains(&core));
-    lab.earths[0].keep_cores(1);
-    load_until(&|core| core == cores[0]);
-    lab.earths[0].keep_cores(2);
-    assert!(tags.take(40).all(|tag| lab.round_trip(tag) >= Duration::from_millis(8)));
-    stand_ins.iter_mut().for_each(|stand_in| _ = stand_in.wait().unwrap());
-}
-
 #[test]
 fn polling_workers_seat_relays_on_their_cores_and_hand_packets_to_each_other_in_time() {
+    let cores_of = |process| {
+        let allowed = sched_getaffinity(process).unwrap();
+        (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect::<Vec<_>>()
+    };
     let cores: Vec<_> = cores_of(None).into_iter().cycle().take(2).collect();
     for hosts in [1, 2] {
         let lab = Lab::polling_on(&cores, hosts);

@@ -7,7 +7,6 @@ pub(crate) mod readback;
 pub(crate) mod recorder;
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
@@ -68,8 +67,6 @@ pub fn run(world: World, options: &Options) -> anyhow::Result<bool> {
         stage.open()?
     }
 
-    let stage = Arc::new(stage);
-    let sharing = stage.share_cores();
     let settings = &stage.world.settings;
     let (mut recorder, (sender, inputs)) = (Recorder::new(&stage, history, &kept), mpsc::channel());
     let mut crews = Crews::start(&stage, sender.clone())?;
@@ -91,7 +88,6 @@ pub fn run(world: World, options: &Options) -> anyhow::Result<bool> {
         measured
     })?;
 
-    drop(sharing);
     let caught_up = bad_disks.await_none(&stage, timeline);
     tracing::info!("reading the log");
     let sessions = options.resume.then(|| recorder.sessions.iter().copied().collect());

@@ -8,18 +8,15 @@ use std::io;
 use std::sync::LazyLock;
 
 use nix::sys::personality::{self, Persona};
-use parking_lot::Mutex;
-use rustix::process::{Pid, getpriority_process, setpriority_process};
+use rustix::process::{getpriority_process, setpriority_process};
 use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
 use thread_priority::{
     NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy, set_thread_priority_and_policy, thread_native_id,
 };
 
-use super::sharing::Share;
-
 /// What a worker and its relays carry with time to spare.
 const ROUND_TRIPS_A_WORKER: f64 = 800.0;
-/// The most of the cores that the workers start with. Waiting for a CPU is in a round trip's timing at a relay, but hardly at
+/// The most of the cores that the workers take. Waiting for a CPU is in a round trip's timing at a relay, but hardly at
 /// its ends, which go by when packets arrived.
 const WORKERS_SHARE: f64 = 9.0 / 16.0;
 /// So many endpoint instances take a core in being woken one by one, which is set aside before the workers' share.
@@ -38,57 +35,36 @@ pub fn cores() -> usize {
 }
 
 pub struct Seating {
-    /// The cores that workers may have, in the order in which they get them. It is empty if one worker can carry the
-    /// run, which is then left to the scheduler, so that many such runs can share a machine.
+    /// Each worker's core. It is empty if one worker can carry the run, which is then left to the scheduler, so that
+    /// many such runs can share a machine.
     pub cores: Vec<usize>,
-    /// How many of those they have: at the least, at first, and at the most.
-    pub share: Share,
     /// The cores of what is on a round trip's path.
-    ahead: Mutex<CpuSet>,
+    ahead: CpuSet,
 }
 
 impl Seating {
     /// Moves this thread, and so all that it starts later, off the workers' cores.
-    pub fn take(round_trips_per_s: f64, instances: usize, is_split: bool) -> io::Result<Self> {
+    pub fn take(round_trips_per_s: f64, instances: usize) -> io::Result<Self> {
         let workers = workers(cores(), round_trips_per_s, instances);
         if workers <= 1 || cores() < FEWEST_CORES {
-            return Ok(Self { cores: Vec::new(), share: Share::fixed(0), ahead: Mutex::default() });
+            return Ok(Self { cores: Vec::new(), ahead: CpuSet::new() });
         }
-        // A worker that sleeps would hold up the packets for other hosts.
-        let share = if is_split { Share::fixed(workers) } else { Share::around(workers, cores()) };
         let mut allowed = sched_getaffinity(None)?;
-        let all: Vec<_> = members(&allowed).collect();
-        let cores: Vec<_> = all.iter().rev().take(share.most).copied().collect();
-        cores[..workers].iter().for_each(|&core| allowed.unset(core));
+        let cores = take_last(&mut allowed, workers);
         sched_setaffinity(None, &allowed)?;
-        all[..allowed.count() as usize / KEPT_BACK_PART].iter().for_each(|&core| allowed.unset(core));
+        let kept_back = allowed.count() as usize / KEPT_BACK_PART;
+        take_last(&mut allowed, kept_back);
         // With its code at the same addresses in every relay, what a core's branch predictor learns from one serves the
         // next. A sandbox may forbid this, which only costs time.
         let _forbidden = personality::set(Persona::ADDR_NO_RANDOMIZE);
-        Ok(Self { cores, share, ahead: allowed.into() })
-    }
-
-    pub fn cores_ahead(&self) -> Vec<usize> {
-        members(&self.ahead.lock()).collect()
-    }
-
-    /// Opens one of the workers' cores to the threads of these processes, or closes it. Pinned threads stay as they are.
-    pub fn set_open(&self, core: usize, open: bool, processes: &[u32]) {
-        let change = |set: &mut CpuSet| if open { set.set(core) } else { set.unset(core) };
-        change(&mut self.ahead.lock());
-        for thread in processes.iter().flat_map(|&pid| threads(pid)) {
-            if let Some(mut set) = sched_getaffinity(Some(thread)).ok().filter(|set| set.count() > 1) {
-                change(&mut set);
-                let _ended = sched_setaffinity(Some(thread), &set);
-            }
-        }
+        Ok(Self { cores, ahead: allowed })
     }
 
     /// Starts the processes or threads of something on a round trip's path. In life it would have a machine to itself,
     /// so under load it goes before the judge and the landmarks' surveys, if the user may ask for that.
     pub fn ahead<T: Send>(&self, start: impl FnOnce() -> T + Send) -> T {
         let take_rank = || {
-            sched_setaffinity(None, &self.ahead.lock()).expect("the cores are this process's");
+            sched_setaffinity(None, &self.ahead).expect("the cores are this process's");
             let _unprivileged = setpriority_process(Some(gettid()), AHEAD_NICE);
         };
         self.start(take_rank, start)
@@ -131,13 +107,11 @@ fn workers(cores: usize, round_trips_per_s: f64, instances: usize) -> usize {
     (1.0 + round_trips_per_s / ROUND_TRIPS_A_WORKER).min(shared as f64 * WORKERS_SHARE) as usize
 }
 
-fn members(set: &CpuSet) -> impl Iterator<Item = usize> {
-    (0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core))
-}
-
-fn threads(pid: u32) -> impl Iterator<Item = Pid> {
-    let folders = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    folders.filter_map(|folder| Pid::from_raw(folder.file_name().to_str()?.parse().ok()?))
+/// Takes the highest cores out of a set.
+fn take_last(set: &mut CpuSet, count: usize) -> Vec<usize> {
+    let taken: Vec<_> = (0..CpuSet::MAX_CPU).rev().filter(|&core| set.is_set(core)).take(count).collect();
+    taken.iter().for_each(|&core| set.unset(core));
+    taken
 }
 
 #[cfg(test)]
@@ -154,8 +128,7 @@ mod tests {
 
     #[test]
     fn replicas_have_the_same_claim_on_a_full_core_as_clients() {
-        let seating =
-            Seating { cores: vec![0], share: Share::fixed(1), ahead: sched_getaffinity(None).unwrap().into() };
+        let seating = Seating { cores: vec![0], ahead: sched_getaffinity(None).unwrap() };
         let idle = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle);
         let claim = || (getpriority_process(Some(gettid())).unwrap(), thread_schedule_policy().unwrap() == idle);
         assert_eq!(seating.behind(claim), seating.ahead(claim));

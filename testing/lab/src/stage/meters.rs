@@ -1,6 +1,5 @@
 //! What the kernel has counted of a process, and of the machine.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
@@ -29,9 +28,9 @@ impl Spent {
         const KERNEL: usize = 12;
         let read = |name| std::fs::read_to_string(folder.join(name)).ok();
         let (stat, schedule) = (read("stat")?, read("schedstat")?);
-        let stat = stat.rsplit_once(") ")?.1;
+        let (stat, ticks) = (stat.rsplit_once(") ")?.1, rustix::param::clock_ticks_per_second() as f64);
         Some(Self {
-            kernel_s: field(stat, KERNEL)? / ticks_a_second(),
+            kernel_s: field(stat, KERNEL)? / ticks,
             queued_s: field(&schedule, 1)? / 1e9,
             turns: field(&schedule, 2)?,
         })
@@ -67,7 +66,7 @@ pub struct Unused {
 impl Unused {
     pub fn so_far() -> Self {
         let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
-        let seconds = |index| field(&stat, index).unwrap_or(0.0) / ticks_a_second();
+        let seconds = |index| field(&stat, index).unwrap_or(0.0) / rustix::param::clock_ticks_per_second() as f64;
         Self { idle_s: seconds(4), on_disk_s: seconds(5), stolen_s: seconds(8) }
     }
 
@@ -78,19 +77,6 @@ impl Unused {
             stolen_s: join(self.stolen_s, other.stolen_s),
         }
     }
-}
-
-/// The seconds for which each core has been idle, by its number.
-pub fn idle_by_core() -> BTreeMap<usize, f64> {
-    let idle = |line: &str| {
-        let line = line.strip_prefix("cpu").filter(|rest| !rest.starts_with(' '))?;
-        Some((field(line, 0)? as usize, (field(line, 4)? + field(line, 5)?) / ticks_a_second()))
-    };
-    std::fs::read_to_string("/proc/stat").unwrap_or_default().lines().filter_map(idle).collect()
-}
-
-fn ticks_a_second() -> f64 {
-    rustix::param::clock_ticks_per_second() as f64
 }
 
 fn field(line: &str, index: usize) -> Option<f64> {

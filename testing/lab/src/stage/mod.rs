@@ -12,7 +12,6 @@ mod opening;
 pub mod physics;
 pub mod processes;
 pub mod scenery;
-mod sharing;
 mod split;
 
 use std::fs::{self, File};
@@ -90,15 +89,13 @@ impl Stage {
         let per_second = world.peak_rates().iter().sum::<f64>();
         let instances = world.endpoints.len() * world.settings.infrastructure.endpoint_instances;
         let loaded_hosts = spread.hosts - spread.replica_hosts;
-        let seating = Seating::take(per_second / loaded_hosts as f64, instances / loaded_hosts, split.is_some())?;
+        let seating = Seating::take(per_second / loaded_hosts as f64, instances / loaded_hosts)?;
         let cast = Cast::new(&world, secret, &block, spread)?;
         let links = Arc::new(LinkModel::new(&world, &cast).map_err(BadInput::new)?);
-        let (cores, optional_cores) = (seating.cores.clone(), seating.share.most - seating.share.fewest);
-        let (address, seed) = (block.earth(), world.settings.seed);
-        let settings = alibi_earth::Settings { address, cores, optional_cores, seed, hosts, host };
+        let cores = seating.cores.clone();
+        let settings = alibi_earth::Settings { address: block.earth(), cores, seed: world.settings.seed, hosts, host };
         let earth =
             Earth::start(settings, earth_nodes(&world, &cast), links.clone()).context("cannot start the Earth")?;
-        earth.keep_cores(seating.share.usual);
         ensure!(earth.seam(cast.runner(host)).enter(), "a process can run only one network");
 
         fs::create_dir_all(&folders.logs).map_err(|why| alibi_base::files::blame(&folders.logs, why))?;

@@ -78,11 +78,6 @@ impl Processes {
         state.running.contains_key(&id)
     }
 
-    /// The process ids of some of the nodes.
-    pub fn pids(&self, wanted: impl Fn(NodeId) -> bool) -> Vec<u32> {
-        self.state.lock().running.iter().filter(|&(&id, _)| wanted(id)).map(|(_, it)| it.child.id()).collect()
-    }
-
     /// SIGKILL, and waits until it is gone.
     pub fn kill(&self, id: NodeId) -> io::Result<()> {
         let mut state = self.state.lock();
