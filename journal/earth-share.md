@@ -72,3 +72,20 @@ A surveyor cannot sleep through its answers and go by the kernel's stamps, since
 ## What is left
 
 Replies are still 5 to 7 s late at p99, nearly all of it before the offer leaves. In the best run the median was 4.6 ms, and the ends' 18 cores were 85% busy.
+
+## Moving cores to the fuller side
+
+In a cold start the Earth polled for nothing on 3 to 4 cores while the ends' threads queued. So a build moved whole cores between the two sides, one a second at most, to even out their spare shares.
+A worker that lost its core sent its relays to the others and slept. It is the commit "Move whole cores between the Earth and the other nodes, to the fuller side".
+
+`bench/peak.py cold --seed 4127 --duration-s 40 --pings DIR` at full size, one run each, in one sitting:
+
+| The Earth's cores | In time a second | Late on average, in µs | At p99 |
+|---|---|---|---|
+| **14** | 8,864 | 121 | 1,024 |
+| From 9 to 14, as the load went | 8,839 | 1,749 | Over 32,000 |
+
+It was dropped. The load swings within seconds, so a core that had just gone was soon missed, and the Earth was full for a second or more each time.
+The guess that the ends lacked cores was also partly wrong: 2 to 4 of theirs were idle even while dozens of their threads waited.
+
+The Earth's own code is under a third of its 16 µs a packet, and no function has over 3%. So fewer packets are what will make it cheaper.
