@@ -12,6 +12,7 @@ mod keeper;
 mod lost_time;
 mod note;
 mod places;
+mod repeats;
 mod schedule;
 mod signs;
 mod sounding;

@@ -49,7 +49,7 @@ impl Schedule {
 
     /// The same, unless it is already due within that period. Drawing again would only ever bring it forward.
     pub fn once_within(&mut self, now: Stamp, period: Duration, task: Task) {
-        if self.due.get(&task).is_none_or(|due| *due > now + period.mul_f32(LATEST)) {
+        if !self.is_within(now, period, task) {
             self.within(now, period, task);
         }
     }
@@ -58,6 +58,11 @@ impl Schedule {
     pub fn after(&mut self, now: Stamp, period: Duration, task: Task) {
         let share = self.random.random_range(EARLIEST..LATEST);
         self.by(now + period.mul_f32(share), task);
+    }
+
+    /// Whether a task is due within about one period.
+    pub fn is_within(&self, now: Stamp, period: Duration, task: Task) -> bool {
+        self.due.get(&task).is_some_and(|due| *due <= now + period.mul_f32(LATEST))
     }
 
     pub fn next(&self) -> Option<Stamp> {

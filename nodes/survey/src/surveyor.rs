@@ -1,6 +1,6 @@
 //! One surveyor, with no I/O: entries, answers and the time go in; challenges, timings and findings come out.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -15,15 +15,21 @@ use rand::seq::IndexedRandom;
 use rand::{CryptoRng, Rng, SeedableRng};
 
 use crate::places::{Conflicts, rtt_us};
+use crate::repeats::{FOR_A_MISS, Repeats};
 use crate::schedule::{Schedule, Task};
 use crate::targets::{Target, Targets};
 
 /// Longer than any real link's RTT.
 const TIMEOUT: Duration = Duration::from_secs(1);
-/// The period for a node that is busy, late or missing, and the shortest for anything.
+/// Among many relays, leaving a live one out of plans for a moment costs nothing. So there an answer is missed once it is
+/// this much later than twice its usual time.
+const OVERDUE: Duration = Duration::from_millis(250);
+/// The period for a node that is busy or late, and the shortest for anything.
 const CLOSELY: Duration = Duration::from_secs(1);
-/// Each node lengthens the period of watching by this much, which holds all surveyors to 2,000 challenges a second.
-const WATCH_PER_NODE: Duration = Duration::from_millis(1);
+/// The period for one that is silent, while it could still be spared from being dropped.
+const SILENT_PERIOD: Duration = Duration::from_millis(1800);
+/// Each node lengthens the period of watching by this much, which holds all surveyors to 1,600 challenges a second.
+const WATCH_PER_NODE: Duration = Duration::from_micros(1250);
 /// A relay that goes unchallenged for much longer registers again.
 const LONGEST_WATCH: Duration = Duration::from_secs(10);
 /// The period for far anchors, and what each anchor takes of it once they are many. So the cost is not their square.
@@ -38,12 +44,13 @@ const EAGER_ANCHOR_PERIOD: Duration = Duration::from_secs(4);
 const ENDPOINT_SWEEP: [Duration; 2] = [Duration::from_millis(12), Duration::from_millis(150)];
 const LANDMARK_SWEEP: [Duration; 2] = [Duration::from_millis(40), Duration::from_millis(300)];
 const MISSES_FOR_SILENCE: u32 = 2;
-/// A relay is watched closely above this share of its capacity, or when it answers this much later than it can.
+/// A relay is watched closely above this share of its capacity, until its load moves by less than the second share. So is
+/// one that answers this much later than it can.
 const BUSY_SHARE: f32 = 0.4;
+const STEADY_SHARE: f32 = 0.03;
 const LATE_US: u32 = 3_000;
-/// Late answers earn at most one extra challenge in this time. When many are late the cause is seldom theirs, and more
-/// challenges would add to it.
-const LATE_GAP: Duration = Duration::from_millis(100);
+/// The part of its lateness that each answer adds to a node's least time.
+const CREEP: u32 = 32;
 /// After a pause, overdue challenges are spread out, since a burst would queue and spoil its own timings.
 const MOST_AT_ONCE: usize = 16;
 /// Challenges leave in passes up to this far apart, each in the nearest, since a wake-up costs more than a challenge.
@@ -64,11 +71,10 @@ pub struct Surveyor {
     /// When its own place was last confirmed, unless that is in doubt.
     confirmed: Option<Stamp>,
     /// By nonce.
-    waiting: HashMap<u64, (PublicKey, Stamp)>,
-    expiries: VecDeque<(Stamp, u64)>,
+    waiting: HashMap<u64, Sent>,
+    expiries: BTreeSet<(Stamp, u64)>,
     last_answer: Stamp,
-    /// Until when the extra challenges for late answers are used up.
-    late_turn: Stamp,
+    repeats: Repeats,
     timings: Vec<Timing>,
     report_by: Stamp,
     /// Until then it is making first visits, which the planners are waiting for.
@@ -76,9 +82,17 @@ pub struct Surveyor {
     next_pass: Stamp,
 }
 
+#[derive(Debug, Clone, Copy)]
+struct Sent {
+    node: PublicKey,
+    at: Stamp,
+    /// Whether it has counted as a miss. Its answer is still taken.
+    is_missed: bool,
+}
+
 impl Surveyor {
     pub fn new(own: PublicKey, random: &mut impl CryptoRng) -> Self {
-        let (targets, conflicts, waiting, expiries, last_answer, late_turn, timings) = Default::default();
+        let (targets, conflicts, waiting, expiries, last_answer, repeats, timings) = Default::default();
         Self {
             own,
             sweep: LANDMARK_SWEEP,
@@ -90,7 +104,7 @@ impl Surveyor {
             waiting,
             expiries,
             last_answer,
-            late_turn,
+            repeats,
             timings,
             report_by: Stamp::default(),
             eager_until: Stamp::default(),
@@ -156,10 +170,9 @@ impl Surveyor {
 
     /// The challenges that are due. They must leave no earlier than `now`.
     pub fn poll(&mut self, now: Stamp) -> Vec<(SocketAddr, Challenge)> {
-        while let Some((_, nonce)) = self.expiries.pop_front_if(|(expiry, _)| *expiry <= now) {
-            if let Some((key, sent)) = self.waiting.remove(&nonce) {
-                self.missed(now, key, sent);
-            }
+        while let Some(&(expiry, nonce)) = self.expiries.first().filter(|(expiry, _)| *expiry <= now) {
+            self.expiries.remove(&(expiry, nonce));
+            self.expire(now, nonce);
         }
         if now < self.next_pass {
             return Vec::new();
@@ -173,9 +186,11 @@ impl Surveyor {
         {
             let Some(node) = self.visit(now, task) else { continue };
             let nonce = self.random.random();
-            self.waiting.insert(nonce, (node, now));
-            self.expiries.push_back((now + TIMEOUT, nonce));
-            challenges.push((self.targets.nodes[&node].peer.address, Challenge { node, nonce }));
+            let target = &self.targets.nodes[&node];
+            self.waiting.insert(nonce, Sent { node, at: now, is_missed: false });
+            self.expiries.insert((now + self.patience(target), nonce));
+            self.repeats.challenged();
+            challenges.push((target.peer.address, Challenge { node, nonce }));
         }
         self.next_pass = if challenges.len() < MOST_AT_ONCE { now + gap } else { Stamp::default() };
         challenges
@@ -191,7 +206,7 @@ impl Surveyor {
 
     /// Takes an answer that arrived no later than `now`.
     pub fn answered(&mut self, now: Stamp, answer: &Answer) -> Option<()> {
-        let &(key, sent) = self.waiting.get(&answer.nonce)?;
+        let &Sent { node: key, at: sent, .. } = self.waiting.get(&answer.nonce)?;
         if self.targets.is_outside(&self.own, &key) {
             self.last_answer = now;
         }
@@ -204,20 +219,23 @@ impl Surveyor {
         let rtt_us = rtt_us(sent, now);
         let load = answer.load.packets_per_s;
         let is_new = std::mem::take(&mut target.misses) > 0 || sent < self.eager_until;
-        target.least_rtt_us = target.least_rtt_us.min(rtt_us);
-        let is_busy = target.watched && load as f32 > BUSY_SHARE * target.capacity as f32;
-        let is_late = target.watched && rtt_us - target.least_rtt_us > LATE_US;
+        let late_us = rtt_us.saturating_sub(target.least_rtt_us);
+        (target.least_rtt_us, target.repeats) = (rtt_us - late_us + late_us / CREEP, 0);
+        let moved = std::mem::replace(&mut target.load, load).abs_diff(load);
+        let is_busy = load as f32 > BUSY_SHARE * target.capacity as f32;
+        let has_moved = moved as f32 > STEADY_SHARE * target.capacity as f32;
+        let is_doubted = target.watched && {
+            self.repeats.answered(late_us > LATE_US);
+            is_busy && has_moved || late_us > LATE_US && !self.repeats.meet_a_queue()
+        };
         let heard = if target.watched { Heard::Near { rtt_us, load } } else { Heard::Far { rtt_us } };
-        if is_busy {
-            self.schedule.after(sent, CLOSELY, Task::Node(key));
-        } else if is_late && self.late_turn <= now + CLOSELY {
-            self.late_turn = self.late_turn.max(now) + LATE_GAP;
+        if is_doubted && !self.schedule.is_within(sent, CLOSELY, Task::Node(key)) && self.repeats.pay_for_a_doubt() {
             self.schedule.after(sent, CLOSELY, Task::Node(key));
         }
         if !target.is_anchor && self.conflicts.timed(now, rtt_us, own, target, self.confirmed) {
             self.schedule.after(sent, CLOSELY, Task::Node(key));
         }
-        self.note(&key, heard, now + if is_new || is_busy || is_late { NEWS_WAIT } else { ROUTINE_WAIT });
+        self.note(&key, heard, now + if is_new || is_doubted { NEWS_WAIT } else { ROUTINE_WAIT });
         Some(())
     }
 
@@ -278,8 +296,7 @@ impl Surveyor {
     fn node_period(&self, target: &Target) -> Option<Duration> {
         let eager = target.visits < EAGER_VISITS;
         if target.watched {
-            let period = (WATCH_PER_NODE * self.targets.nodes.len() as u32).min(LONGEST_WATCH);
-            Some(if eager { period / 2 } else { period }.max(CLOSELY))
+            Some((self.watch_period() / if eager { 2 } else { 1 }).max(CLOSELY))
         } else if self.conflicts.is_with(&target.peer.key) {
             Some(CLOSELY)
         } else {
@@ -291,20 +308,49 @@ impl Surveyor {
         }
     }
 
-    fn area_period(&self, visits: u32) -> Duration {
-        let alone = (self.sweep[usize::from(visits >= EAGER_VISITS)] * self.targets.areas.len() as u32).max(CLOSELY);
-        alone * self.targets.sharers(&self.own)
+    fn watch_period(&self) -> Duration {
+        (WATCH_PER_NODE * self.targets.nodes.len() as u32).min(LONGEST_WATCH)
     }
 
-    fn missed(&mut self, now: Stamp, key: PublicKey, sent: Stamp) {
+    /// Times that are taken through a queue say little of the links, so then it sweeps at half the pace.
+    fn area_period(&self, visits: u32) -> Duration {
+        let alone = (self.sweep[usize::from(visits >= EAGER_VISITS)] * self.targets.areas.len() as u32).max(CLOSELY);
+        alone * self.targets.sharers(&self.own) * (1 + u32::from(self.repeats.meet_a_queue()))
+    }
+
+    /// How long it waits before it takes an answer for missing.
+    fn patience(&self, target: &Target) -> Duration {
+        let is_quick = target.watched && self.watch_period() > CLOSELY && !self.repeats.meet_a_queue();
+        if is_quick { TIMEOUT.min(OVERDUE + 2 * Duration::from_micros(target.least_rtt_us.into())) } else { TIMEOUT }
+    }
+
+    fn expire(&mut self, now: Stamp, nonce: u64) {
+        let Some(sent) = self.waiting.remove(&nonce) else { return };
         // If nobody outside answered meanwhile, it is this surveyor or its site that was cut off or paused.
-        let at_fault = self.last_answer > sent && now < sent + 3 * TIMEOUT;
-        let Some(target) = self.targets.nodes.get_mut(&key).filter(|target| target.watched && at_fault) else { return };
-        target.misses += 1;
-        if target.misses >= MISSES_FOR_SILENCE {
-            self.note(&key, Heard::Nothing, now);
+        let is_at_fault = self.last_answer > sent.at && now < sent.at + 3 * TIMEOUT;
+        if now < sent.at + TIMEOUT {
+            self.waiting.insert(nonce, Sent { is_missed: is_at_fault, ..sent });
+            self.expiries.insert((sent.at + TIMEOUT, nonce));
         }
-        self.schedule.by(now, Task::Node(key));
-        self.next_pass = now;
+        if is_at_fault && !sent.is_missed {
+            self.missed(now, sent);
+        }
+    }
+
+    fn missed(&mut self, now: Stamp, Sent { node: key, at: sent, .. }: Sent) {
+        let Some(target) = self.targets.nodes.get_mut(&key).filter(|target| target.watched) else { return };
+        target.misses += 1;
+        let is_silent = target.misses >= MISSES_FOR_SILENCE;
+        if !is_silent && self.repeats.pay_for_a_miss(self.targets.watched) {
+            (target.repeats, self.next_pass) = (FOR_A_MISS, now);
+        }
+        if let Some(left) = target.repeats.checked_sub(1) {
+            target.repeats = left;
+            self.schedule.by(if is_silent { sent + SILENT_PERIOD } else { now }, Task::Node(key));
+        }
+        if is_silent {
+            let is_news = target.misses == MISSES_FOR_SILENCE;
+            self.note(&key, Heard::Nothing, if is_news { now } else { now + ROUTINE_WAIT });
+        }
     }
 }

@@ -9,9 +9,10 @@ use alibi_proof::{Disc, Point};
 use alibi_records::snapshot::{CircuitKey, Entry};
 use foldhash::HashMap;
 
-/// How many of its nearest surveyors watch a volunteer, and an anchor. As many more watch an anchor from other sites.
-const WATCHERS: usize = 2;
+/// How many of its nearest surveyors watch an anchor. As many more watch it from other sites.
 const ANCHOR_WATCHERS: usize = 3;
+/// The cosine of 200 km. No two surveyors at one site, nor two that share a site with a third, are so far apart.
+const NEIGHBOURS: f64 = 0.9995;
 
 #[derive(Debug, Clone)]
 pub(crate) struct Target {
@@ -26,7 +27,12 @@ pub(crate) struct Target {
     pub visits: u32,
     /// Challenges in a row that it has not answered.
     pub misses: u32,
+    /// The challenges that are paid for, should it miss more.
+    pub repeats: u32,
+    /// It creeps up towards later answers, since a route may get longer for good.
     pub least_rtt_us: u32,
+    /// What it last said that it sends.
+    pub load: u32,
 }
 
 #[derive(Debug, Default)]
@@ -43,6 +49,8 @@ pub(crate) struct Targets {
     pub surveyors: BTreeMap<PublicKey, [f64; 3]>,
     /// The surveyors whose timings do not reach the planners. Each goes on watching, and the next nearest does too.
     pub mute: BTreeSet<PublicKey>,
+    /// How many nodes it watches.
+    pub watched: u32,
     /// How many endpoint instances each area has. They share the work of one, since they share its links.
     instances: HashMap<Area, u32>,
 }
@@ -71,6 +79,8 @@ impl Targets {
             watched: false,
             visits: 0,
             misses: 0,
+            repeats: 0,
+            load: 0,
             least_rtt_us: u32::MAX,
         };
         if target.is_endpoint {
@@ -83,6 +93,7 @@ impl Targets {
     pub fn unlist(&mut self, key: &PublicKey) {
         let Some(target) = self.nodes.remove(key) else { return };
         self.surveyors.remove(key);
+        self.watched -= u32::from(target.watched);
         let area = target.place.centre.into();
         if let Some(count) = self.instances.get_mut(&area).filter(|_| target.is_endpoint) {
             *count -= 1;
@@ -113,11 +124,8 @@ impl Targets {
     pub fn assign(&mut self, own: &PublicKey, key: &PublicKey) -> Option<&Target> {
         let target = self.nodes.get(key)?;
         let toward = target.place.centre.unit_vector();
-        let rank = |(surveyor, direction): (&PublicKey, &[f64; 3])| {
-            (direction.iter().zip(toward).map(|(a, b)| a * b).sum::<f64>(), *surveyor)
-        };
+        let rank = |(surveyor, &direction): (&PublicKey, &[f64; 3])| (cosine(direction, toward), *surveyor);
         let own_rank = self.surveyors.get_key_value(own).filter(|_| own != key).map(rank);
-        let watchers = if target.is_anchor { ANCHOR_WATCHERS } else { WATCHERS };
         let others = || {
             self.surveyors
                 .iter()
@@ -125,12 +133,30 @@ impl Targets {
                 .map(rank)
         };
         let watched = own_rank.is_some_and(|own_rank| {
-            others().filter(|&other| other > own_rank).nth(watchers - 1).is_none()
-                || target.is_anchor && self.outside_watchers(key, others().collect()).contains(own)
+            let mut nearer = others().filter(|&other| other > own_rank);
+            if !target.is_anchor {
+                return self.watches_volunteer(own, nearer);
+            }
+            nearer.nth(ANCHOR_WATCHERS - 1).is_none() || self.outside_watchers(key, others().collect()).contains(own)
         });
         let target = self.nodes.get_mut(key)?;
-        target.watched = watched;
+        self.watched = self.watched + u32::from(watched) - u32::from(std::mem::replace(&mut target.watched, watched));
         Some(target)
+    }
+
+    /// A volunteer's watchers are its nearest surveyor, and the nearest at another site, which would outlive the first's.
+    fn watches_volunteer(&self, own: &PublicKey, mut nearer: impl Iterator<Item = (f64, PublicKey)> + Clone) -> bool {
+        let Some((_, some)) = nearer.clone().next() else { return true };
+        if nearer.clone().any(|(_, other)| cosine(self.surveyors[&some], self.surveyors[&other]) < NEIGHBOURS) {
+            return false;
+        }
+        let (_, nearest) = nearer.clone().fold((f64::MIN, some), |best, other| if other > best { other } else { best });
+        let is_beside = |other: &PublicKey| same_site(self.centre(&nearest), self.centre(other));
+        if is_beside(own) {
+            return nearer.nth(1).is_none()
+                && self.surveyors.keys().filter(|it| !self.mute.contains(it)).all(is_beside);
+        }
+        nearer.all(|(_, other)| is_beside(&other))
     }
 
     /// Those that would outlive an anchor's whole site: the nearest of each other site, and then the rest of those sites.
@@ -154,4 +180,8 @@ impl Targets {
     fn centre(&self, key: &PublicKey) -> Point {
         self.nodes[key].place.centre
     }
+}
+
+fn cosine(one: [f64; 3], other: [f64; 3]) -> f64 {
+    one.iter().zip(other).map(|(a, b)| a * b).sum()
 }

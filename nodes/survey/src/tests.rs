@@ -9,6 +9,7 @@ use alibi_directory::View;
 use alibi_onion::survey::{Answer, Load};
 use alibi_planner::Map;
 use alibi_proof::{Disc, Point};
+use alibi_protocol::advice::{Heard, Timing};
 use alibi_records::snapshot::{CircuitKey, Entry, Kind};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -36,6 +37,7 @@ struct World {
     unconfirmed: Option<(usize, Stamp)>,
     /// The surveyors that reach no planner.
     mute: Vec<usize>,
+    reported: Vec<Timing>,
     random: StdRng,
 }
 
@@ -79,6 +81,7 @@ impl World {
             stutter,
             unconfirmed,
             mute,
+            reported: Vec::new(),
             random,
         };
         world.publish();
@@ -147,6 +150,7 @@ impl World {
         let timings = surveyor.take_timings(self.now);
         if !timings.is_empty() && !self.mute.contains(&from) {
             self.map.surveyed(&key, &timings);
+            self.reported.extend(timings);
             surveyor.stand_in_for(self.now, self.map.briefing().mute);
         }
         self.dropped.extend(surveyor.findings().iter().map(|finding| finding.key.0[0]));
@@ -233,4 +237,13 @@ fn a_dead_site_is_dropped_however_many_anchors_it_has_and_then_a_dead_volunteer_
     let mut world = World::with(&[0, 0, 0, 0, 0, 1, 2, 3], 5, 1);
     world.run(5, None, |_, _| true);
     assert_eq!(world.run(70, None, |from, node| from >= 5 && node >= 5 && node != 8), [0, 1, 2, 3, 4, 8]);
+}
+
+#[test]
+fn a_relay_that_dies_with_its_whole_site_is_reported_from_another() {
+    let mut world = World::with(&[0, 0, 1, 2, 3], 5, 1);
+    world.run(5, None, |_, _| true);
+    let relay = (&world.entries[5].key).into();
+    world.run(4, None, |from, node| from >= 2 && ![0, 1, 5].contains(&node));
+    assert!(world.reported.contains(&Timing { node: relay, heard: Heard::Nothing }));
 }
