@@ -1,6 +1,8 @@
 //! The inequalities. Nothing but these and the [released ones](crate::released) makes a [`Verdict::Proved`].
 
-use crate::{Borders, Disc, LEASE_MS, LegLimits, MOST_RELAYS, Margin, Policy, Reason, Stage, Timings, Verdict, twice};
+use crate::{
+    AtLeast, Borders, Disc, LEASE_MS, LegLimits, MOST_RELAYS, Margin, Policy, Reason, Stage, Timings, Verdict, twice,
+};
 
 /// The times that one circuit's round trips must meet under one policy. The client's place is no part of them.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -99,19 +101,34 @@ impl Terms {
 /// carry both legs. Each excludes it by the same bound as under never-once.
 fn leg_limits(borders: &Borders, policy: &Policy, margin: Margin, anchors: &[Disc]) -> Result<Vec<LegLimits>, Reason> {
     let first = anchors[0];
-    let first_limit = |gap| Stage::first(first, Some(gap), margin).attainable_us();
     let alliances = policy.alliances.iter().map(|alliance| borders.union(&alliance.members, &[]));
     let alliances = alliances.collect::<Result<Vec<_>, _>>()?;
 
     let Some(&ends) = anchors.last_chunk::<2>() else {
         // One stage holds both legs, so it must exclude every country, and with them every alliance.
-        let nearest = borders.gaps(first.centre).iter().copied().min().and_then(first_limit);
+        let nearest = borders.gaps(first.centre).iter().copied().min();
+        let nearest = nearest.and_then(|gap| Stage::first(first, Some(gap), margin).attainable_us());
         return Ok(Vec::from_iter(nearest.map(|rtt_us| LegLimits { entry_rtt_us: rtt_us, exit_rtt_us: rtt_us })));
     };
     let [from, to] = ends.map(|end| end.centre);
     let mut watchers = borders.stage_watchers(first.centre, [from, to]).to_vec();
     watchers.extend(alliances.iter().map(|region| (region.gap(first.centre), region.detour(from, to))));
-    let direct = borders.distance(from, to);
-    let last_limit = |detour| Stage::between(ends, direct, Some(detour), margin).attainable_us();
-    Ok(twice::frontier(watchers, first_limit, last_limit))
+    Ok(LegLimits::against(watchers, borders, margin, first, ends))
+}
+
+impl LegLimits {
+    /// The ways to escape some countries or alliances. Each is given as its gap from the `first` anchor, and the detour
+    /// through it of the last stage, which has these `ends`.
+    pub fn against(
+        watchers: Vec<(AtLeast, AtLeast)>,
+        borders: &Borders,
+        margin: Margin,
+        first: Disc,
+        ends: [Disc; 2],
+    ) -> Vec<Self> {
+        let direct = borders.distance(ends[0].centre, ends[1].centre);
+        let first_limit = |gap| Stage::first(first, Some(gap), margin).attainable_us();
+        let last_limit = |detour| Stage::between(ends, direct, Some(detour), margin).attainable_us();
+        twice::frontier(watchers, first_limit, last_limit)
+    }
 }

@@ -47,9 +47,9 @@ impl Summary {
         let changed = |key: &PublicKey| volunteers.get(key) != view.entries.get(key).filter(|it| !it.is_anchor());
         let names_a_change = || match answer {
             None => self.contacts.volunteers.iter().any(|(relay, _)| changed(&relay.key)),
-            Some(Answer::Plan(plan)) => plan.relays.iter().any(|relay| changed(&relay.key)),
+            Some(Answer::Plan(plan) | Answer::PlanTo(_, plan)) => plan.relays.iter().any(|relay| changed(&relay.key)),
             Some(Answer::Scout(scouts)) => scouts.iter().any(|scout| changed(&scout.key)),
-            Some(Answer::Refused(_) | Answer::Forecast(_) | Answer::Rather(_) | Answer::Later { .. }) => false,
+            Some(Answer::Refused(_) | Answer::Forecast(_) | Answer::Later { .. }) => false,
         };
         view.head != self.head
             && (self.kept_until <= now || head.head.anchors_root != view.anchors.root() || names_a_change())

@@ -3,7 +3,7 @@
 //! A writer stops every planning thread until the slowest has finished, so news is gathered and applied a batch at a
 //! time. Nothing here blocks the threads that serve calls.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -11,7 +11,7 @@ use crate::{Admission, Demand, Gains, Lot, Map, Planning};
 use alibi_net::clock::cost_of;
 use alibi_proof::Point;
 use alibi_protocol::advice::{Answer, Request};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use tokio::sync::oneshot;
 
 const MOST_THREADS: usize = 8;
@@ -29,11 +29,26 @@ pub struct Desk {
     demand: Demand,
     map: Arc<RwLock<Map>>,
     news: mpsc::SyncSender<News>,
-    threads: rayon::ThreadPool,
-    /// The requests that were admitted, and are not yet answered.
-    waiting: AtomicUsize,
-    admission: Mutex<Admission>,
+    threads: usize,
+    queue: Mutex<Queue>,
+    /// Idle threads sleep on it. A pool that spins for work would cost more than a request does.
+    has_work: Condvar,
     opened: Instant,
+}
+
+#[derive(Default)]
+struct Queue {
+    admission: Admission,
+    jobs: VecDeque<Job>,
+    /// Those that were admitted, and are not yet answered.
+    waiting: usize,
+}
+
+struct Job {
+    request: Request,
+    lot: Lot,
+    asked: Instant,
+    reply: oneshot::Sender<(Answer, Duration)>,
 }
 
 impl Desk {
@@ -44,18 +59,13 @@ impl Desk {
         std::thread::Builder::new().name("news".into()).spawn(move || {
             waiting_news.into_iter().for_each(|apply| apply(&mut written.write()));
         })?;
-        let count = std::thread::available_parallelism()?.get().min(MOST_THREADS);
-        let threads = rayon::ThreadPoolBuilder::new().num_threads(count).build()?;
-        Ok(Arc::new(Self {
-            planning,
-            demand: Demand::default(),
-            map,
-            news,
-            threads,
-            waiting: AtomicUsize::new(0),
-            admission: Mutex::default(),
-            opened: Instant::now(),
-        }))
+        let threads = std::thread::available_parallelism()?.get().min(MOST_THREADS);
+        let (demand, queue, has_work) = Default::default();
+        let desk = Arc::new(Self { planning, demand, map, news, threads, queue, has_work, opened: Instant::now() });
+        for desk in std::iter::repeat_n(desk.clone(), threads) {
+            std::thread::Builder::new().name("plan".into()).spawn(move || desk.work())?;
+        }
+        Ok(desk)
     }
 
     /// Queues a batch of measurements, which is dropped if too many are waiting.
@@ -69,27 +79,38 @@ impl Desk {
     }
 
     /// With the CPU time that it took.
-    pub async fn answer(self: Arc<Self>, request: Request, lot: Lot) -> (Answer, Duration) {
-        if let Some(later) = self.admission.lock().puts_off(&request, self.waiting_requests(), self.opened.elapsed()) {
-            return (later, Duration::ZERO);
-        }
-        self.waiting.fetch_add(1, Relaxed);
-        let ((reply, replied), desk, asked) = (oneshot::channel(), self.clone(), Instant::now());
-        self.threads.spawn_fifo(move || {
-            let began = Instant::now();
-            if began - asked < LONGEST_WAIT && !reply.is_closed() {
-                drop(reply.send(cost_of(|| desk.plan(&request, lot))));
-                desk.admission.lock().worked(began.elapsed(), desk.threads.current_num_threads());
+    pub async fn answer(&self, request: Request, lot: Lot) -> (Answer, Duration) {
+        let ((reply, replied), asked) = (oneshot::channel(), Instant::now());
+        {
+            let Queue { admission, jobs, waiting } = &mut *self.queue.lock();
+            if let Some(later) = admission.puts_off(&request, *waiting, asked - self.opened) {
+                return (later, Duration::ZERO);
             }
-            desk.waiting.fetch_sub(1, Relaxed);
-        });
+            jobs.push_back(Job { request, lot, asked, reply });
+            *waiting += 1;
+        }
+        self.has_work.notify_one();
         let answer =
             replied.await.inspect(|_| metrics::histogram!("alibi_planner_answer_seconds").record(asked.elapsed()));
         answer.unwrap_or((Answer::later(LONGEST_WAIT), Duration::ZERO))
     }
 
     pub fn waiting_requests(&self) -> usize {
-        self.waiting.load(Relaxed)
+        self.queue.lock().waiting
+    }
+
+    fn work(&self) -> ! {
+        let mut queue = self.queue.lock();
+        loop {
+            self.has_work.wait_while(&mut queue, |queue| queue.jobs.is_empty());
+            let Some(Job { request, lot, asked, reply }) = queue.jobs.pop_front() else { continue };
+            let began = Instant::now();
+            if began - asked < LONGEST_WAIT && !reply.is_closed() {
+                MutexGuard::unlocked(&mut queue, || drop(reply.send(cost_of(|| self.plan(&request, lot)))));
+                queue.admission.worked(began.elapsed(), self.threads);
+            }
+            queue.waiting -= 1;
+        }
     }
 
     fn plan(&self, request: &Request, lot: Lot) -> Answer {

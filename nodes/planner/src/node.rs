@@ -146,11 +146,10 @@ impl Planner {
 async fn answer(desk: Arc<Desk>, Ask(request, lot): Ask) -> (Answer, Duration) {
     let answer = desk.answer(request, lot).await;
     let kind = match answer.0 {
-        Answer::Plan(_) => "plan",
+        Answer::Plan(_) | Answer::PlanTo(..) => "plan",
         Answer::Scout(_) => "scout",
         Answer::Refused(_) => "refused",
         Answer::Forecast(_) => "forecast",
-        Answer::Rather(_) => "other_bureau",
         Answer::Later { .. } => "busy",
     };
     metrics::counter!("alibi_planner_answers_total", "answer" => kind).increment(1);

@@ -16,11 +16,12 @@ use crate::calling::{Calling, StandIn};
 use crate::calls::{Ask, Survey, Tell};
 use crate::{Lot, Report};
 
-const FEEDBACK_EVERY: Duration = Duration::from_millis(250);
+/// A call costs both ends far more than what it carries, and blame builds up over seconds.
+const FEEDBACK_EVERY: Duration = Duration::from_secs(1);
+const WHILE_ONE_IS_AVOIDED: Duration = Duration::from_millis(250);
 const MOST_WAITING_FEEDBACK: usize = 16_000;
 
 const TOWN_DEG: f64 = 0.001;
-const NEIGHBOURS_DEG: f64 = 10.0;
 
 /// An instance shares its goals among this many planners at least, so that a dead one's do not all fall on one.
 const FEWEST_OWN: usize = 3;
@@ -58,9 +59,7 @@ pub fn own_and_others(roster: &Roster, instance: &PublicKey) -> [Vec<Peer>; 2] {
 /// for which it comes first change hands.
 pub fn ranked(goal: &Goal, mut planners: Vec<Peer>) -> Vec<Peer> {
     // The geometry follows the forbidden countries. Her town and her bureau spread a policy that many ask for.
-    // That of never-twice follows the landmarks near her, so neighbours share a planner.
-    let cell_deg = if goal.policy.never_twice { NEIGHBOURS_DEG } else { TOWN_DEG };
-    let cell = goal.town.map(|town| [town.lat(), town.lon()].map(|degrees| (degrees / cell_deg).floor() as i32));
+    let cell = goal.town.map(|town| [town.lat(), town.lon()].map(|degrees| (degrees / TOWN_DEG).floor() as i32));
     let goal = Hash::of("alibi planner goal", &(cell.ok_or(goal.endpoint), &goal.policy.never));
     planners.sort_by_cached_key(|planner| Reverse(Hash::of_parts(&[&goal.0, &planner.key.0])));
     planners
@@ -121,12 +120,14 @@ impl State {
 
 /// This also calls each avoided planner with nothing to say, and so notices at once when it is back.
 async fn pass_on_feedback(shared: Weak<State>) {
+    let mut period = FEEDBACK_EVERY;
     loop {
-        alibi_rpc::next_beat(FEEDBACK_EVERY).await;
+        alibi_rpc::next_beat(std::mem::replace(&mut period, FEEDBACK_EVERY)).await;
         let Some(shared) = shared.upgrade() else { return };
         let feedback = std::mem::take(&mut *shared.feedback.lock());
         let planners = shared.directory.view().roster.planners();
         for planner in planners.into_iter().filter(|planner| shared.calling.is_avoided(planner)) {
+            period = WHILE_ONE_IS_AVOIDED;
             let shared = shared.clone();
             tokio::spawn(async move { shared.calling.call_own(planner, &Tell(Vec::new())).await });
         }

@@ -73,7 +73,7 @@ pub fn to_client(input: &[u8]) -> bool {
         match message {
             Down::Plan { answer: Some(answer), .. } => {
                 // No changed plan passes its check, so the chooser is given the plan as it came.
-                if let Vouched::Plan(plan, _) = &*answer {
+                if let Vouched::Plan(_, plan, _) = &*answer {
                     chooser.answered(now, Some(advice::Answer::Plan(plan.clone())), Default::default());
                 }
                 black_box(answer.check(|head| head.verify(&NETWORK.snapshot_keys).ok()));

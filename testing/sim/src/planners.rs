@@ -96,11 +96,10 @@ impl Planners {
         admission.worked(self.pace, 1);
         let (answer, cpu_us) = timed(|| self.planning.answer(&self.map, request, &mut self.random));
         let [kind, cost] = match answer {
-            Answer::Plan(_) => ["plans", "µs on plans"],
+            Answer::Plan(_) | Answer::PlanTo(..) => ["plans", "µs on plans"],
             Answer::Scout(_) => ["lists of scouts", "µs on lists of scouts"],
             Answer::Refused(_) => ["refusals", "µs on refusals"],
             Answer::Forecast(_) => ["forecasts", "µs on forecasts"],
-            Answer::Rather(_) => ["other bureaus", "µs on other bureaus"],
             Answer::Later { .. } => unreachable!("it was admitted"),
         };
         network.count(planner, kind, 1);

@@ -6,7 +6,7 @@ use alibi_base::Stamp;
 use alibi_onion::LinkId;
 use alibi_proof::{Borders, Timing, Timings};
 use alibi_protocol::Up;
-use alibi_protocol::advice::{Answer, Cause, Goal, Purpose};
+use alibi_protocol::advice::{Answer, Cause, Goal, Purpose, Request};
 use alibi_prover::{Listing, Session, Tuning};
 use alibi_records::receipts::Link;
 use alibi_records::snapshot::Entry;
@@ -101,7 +101,7 @@ impl Core {
         let step = self.forecast_step().or_else(|| Some(self.progress.chooser()?.next(turn.now, standpoint)))?;
         Some(match step {
             Step::Ask(request) => Activity::Asking {
-                request: request.into(),
+                request: Request { may_redirect: self.lets_planner_pick(turn.now), ..request }.into(),
                 nonce: turn.shared.random.random(),
                 asks: 0,
                 until: self.progress.ask_at,

@@ -126,6 +126,14 @@ impl Core {
         same_place
     }
 
+    /// Whether her next request for a plan leaves the choice of bureau to the planner.
+    pub(super) fn lets_planner_pick(&self, now: Stamp) -> bool {
+        self.profile.bureaus == Bureaus::Any
+            && self.standpoint().holds.is_none()
+            && self.forecast_step().is_none()
+            && self.prospects.would_go_anywhere(errand!(self, now))
+    }
+
     /// Passes an answer on to the chooser, unless it is a refusal and another bureau is worth trying first.
     pub(super) fn take_answer(&mut self, answer: Option<Answer>, turn: &mut Turn) {
         if answer.is_none() && self.seeks_planner_elsewhere(turn) {
@@ -147,6 +155,17 @@ impl Core {
             self.progress.ask_at = self.progress.ask_at.max(turn.now + BETWEEN_PLANS);
         }
         let answer = match answer {
+            Some(Answer::PlanTo(picked, plan)) => {
+                let Some(key) = self.prospects.picked(picked, &plan, errand) else { return };
+                if Some(key) != errand.current {
+                    self.turn_to(key, turn);
+                }
+                Some(Answer::Plan(plan))
+            }
+            Some(Answer::Plan(plan)) => {
+                errand.current.into_iter().for_each(|current| self.prospects.planned(current, &plan));
+                Some(Answer::Plan(plan))
+            }
             Some(Answer::Refused(refusal))
                 if standpoint.holds.is_none()
                     && standpoint.any_bureau
@@ -161,11 +180,6 @@ impl Core {
             }
             other => other,
         };
-        match (&answer, errand.current) {
-            (Some(Answer::Plan(plan)), Some(current)) => self.prospects.planned(current, plan),
-            (Some(Answer::Rather(bureaus)), _) => self.prospects.advised(bureaus),
-            _ => {}
-        }
         self.progress.chooser().into_iter().for_each(|chooser| chooser.answered(turn.now, answer.clone(), standpoint));
     }
 

@@ -167,7 +167,7 @@ impl Core {
                     // One that the snapshot does not bear out is as good as lost.
                     Some(None) => {}
                     checked => {
-                        if matches!(checked, Some(Some(Answer::Plan(_)))) {
+                        if matches!(checked, Some(Some(Answer::Plan(_) | Answer::PlanTo(..)))) {
                             self.listed.plan = snapshot;
                         }
                         self.take_answer(checked.flatten(), turn);

@@ -4,6 +4,8 @@
 //! a guess from the map until a planner has named it. Slack past [`AMPLE_US`] counts for nothing, so clients that
 //! could prove to several bureaus spread over them.
 //!
+//! One who would go anywhere lets the planner pick, and checks only that she has nothing against its choice.
+//!
 //! One that says it is ailing comes after those that may be well. Only its own word counts for that, since she cannot
 //! tell its losses from her link's, or from those that a relay feigns.
 //!
@@ -57,6 +59,8 @@ pub struct Prospects {
     settled: bool,
     /// Until when the latest instance that she left for its silence is passed over.
     moved_until: Stamp,
+    /// Until when she leaves no choice of bureau to a planner.
+    picks_until: Stamp,
     /// Those that she has left, and when by the boot-time clock. After a reboot that only misleads her for as long again.
     left: Vec<(PublicKey, u64)>,
 }
@@ -374,12 +378,34 @@ impl Prospects {
         self.settled = again || slack_us >= ENOUGH_US && self.all.iter().all(|it| it.failures <= 1.0);
     }
 
-    /// Takes a planner's word that these are better than the one in hand, and so than all that she guessed to be worse.
-    pub fn advised(&mut self, bureaus: &[String]) {
-        for it in self.all.iter_mut().filter(|it| !it.planned) {
-            it.slack_us = if bureaus.contains(&it.bureau.name) { AMPLE_US / 2.0 } else { it.slack_us.min(0.0) };
-        }
-        self.settled = false;
+    /// Whether nothing but its circuits speaks for one bureau or against another.
+    pub fn would_go_anywhere(&self, errand: Errand) -> bool {
+        let lacks = |request| self.all.iter().any(|it| it.may_have(request) == Some(false));
+        !errand.has_streams
+            && !errand.awaits_reply
+            && self.picks_until <= errand.now
+            && !errand.request.is_some_and(lacks)
+    }
+
+    /// Takes a plan for the best of all bureaus, and returns the instance in that place to which she is to go. If she knows
+    /// of none there that is likely to be well, she picks for herself for a while.
+    pub fn picked(&mut self, key: PublicKey, plan: &Plan, errand: Errand) -> Option<PublicKey> {
+        let place = self.get(key).map(|it| it.bureau.place);
+        let may_move = self.would_go_anywhere(errand);
+        let is_well = |it: &Prospect| {
+            let is_passed = errand.now < it.passed_until && (it.silences > 0 || it.refusal.is_some());
+            !is_passed && !it.ailing.contains(&errand.now) && !it.lacks_examined && !it.was_left && it.failures <= 1.0
+        };
+        let will_do = |it: &&Prospect| Some(it.bureau.peer.key) == errand.current || may_move && is_well(it);
+        let there = self.all.iter().filter(|it| Some(it.bureau.place) == place).filter(will_do);
+        let Some(key) = there.min_by_key(|it| self.rank(it, errand)).map(|it| it.bureau.peer.key) else {
+            self.picks_until = errand.now + PASSED_FOR;
+            return None;
+        };
+        self.planned(key, plan);
+        self.get_mut(key)?.passed_until = Stamp::default();
+        self.settled = true;
+        Some(key)
     }
 
     /// Takes a refusal for the current one. Returns what to tell her, unless another is worth trying first.

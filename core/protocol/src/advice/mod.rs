@@ -82,7 +82,8 @@ pub struct Request {
     pub jitter_us: u32,
     /// Whether it would go on to a bureau that a refusal names.
     pub any_bureau: bool,
-    /// Whether [`Answer::Rather`] is acceptable.
+    /// Whether it would go to any bureau that the planner picks. A plan may then be [`Answer::PlanTo`], and a refusal
+    /// that names no bureau holds for them all.
     pub may_redirect: bool,
     /// It has no IPv4, so its entry and its scouts need an IPv6 address.
     pub ipv6_only: bool,
@@ -156,8 +157,8 @@ pub enum Answer {
     Scout(Vec<Peer>),
     Refused(Refusal),
     Forecast(Forecast),
-    /// Only pings could show a way to this bureau, and these others should do without. It is no refusal.
-    Rather(Vec<String>),
+    /// For the best bureau: this instance, or any other in its place.
+    PlanTo(PublicKey, Plan),
     /// The planner is well, and has more requests than it can answer in time. Her turn is in about this long.
     Later {
         after_ms: u16,

@@ -34,9 +34,12 @@ struct Arguments {
     /// For `shares`: how long the surveyors have worked.
     #[arg(long, default_value_t = 30)]
     survey_s: u64,
-    /// For `shares`: a refused client goes on to the bureaus that the refusal names.
+    /// For `shares`: each client lets the planner pick her bureau.
     #[arg(long)]
     any_bureau: bool,
+    /// For `shares`: leave out the best circuits and the forecasts, which take most of the time.
+    #[arg(long)]
+    quick: bool,
     /// What clients say of their towns, if not what the world has them say.
     #[arg(long)]
     towns: Option<Towns>,

@@ -89,7 +89,7 @@ impl<'a> Network<'a> {
         let (mut map, now) = (Map::default(), Stamp::default());
         entries.iter().filter(is_up).for_each(|entry| map.list(entry));
         let surveyor = |anchor: &Entry| {
-            let mut surveyor = Surveyor::new(anchor.key, &mut rand::rng());
+            let mut surveyor = Surveyor::new(anchor.key, &mut StdRng::from_seed(anchor.key.0));
             surveyor.update(now, &[], entries.iter().filter(is_up));
             (number(anchor.address), surveyor)
         };

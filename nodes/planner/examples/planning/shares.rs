@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use alibi_net::clock::cost_of;
 use alibi_planner::{Planning, Settings};
 use alibi_proof::{Borders, Stage, Terms};
 use alibi_protocol::advice::{self, Answer, Ping, RelayId, Request};
@@ -34,7 +35,8 @@ struct Outcome {
     circuits: f64,
     landmarks: f64,
     refusal: Option<String>,
-    bureaus: Vec<String>,
+    requests: f64,
+    planning_us: f64,
     /// Whether a forecast from her town called her bureau provable.
     foreseen: bool,
 }
@@ -46,15 +48,13 @@ pub fn measure(world: &World, settings: Settings, arguments: &Arguments) -> anyh
     let play = |(seed, client): (usize, &Client)| {
         let (random, at) =
             (&mut StdRng::seed_from_u64(seed as u64), |endpoint| Client { endpoint: Some(endpoint), ..client.clone() });
-        let mut outcome = Outcome { best: best.share(client), ..play(&network, &planning, client, random) };
-        outcome.foreseen = is_foreseen(&network, &planning, client, arguments.any_bureau, random);
-        if arguments.any_bureau {
-            outcome.best = (0..world.endpoints.len()).map(|endpoint| best.share(&at(endpoint))).fold(0.0, f64::max);
-            let named =
-                outcome.bureaus.iter().filter_map(|name| world.endpoints.iter().position(|it| it.name == *name));
-            let shares = named.map(|endpoint| play(&network, &planning, &at(endpoint), random).planned);
-            outcome.planned = shares.fold(outcome.planned, f64::max);
-        }
+        let best = match arguments.any_bureau {
+            _ if arguments.quick => 0.0,
+            true => (0..world.endpoints.len()).map(|endpoint| best.share(&at(endpoint))).fold(0.0, f64::max),
+            false => best.share(client),
+        };
+        let mut outcome = Outcome { best, ..play(&network, &planning, client, arguments.any_bureau, random) };
+        outcome.foreseen = !arguments.quick && is_foreseen(&network, &planning, client, arguments.any_bureau, random);
         (client.policy.never_twice, outcome)
     };
     let outcomes: Vec<(bool, Outcome)> = world.clients.par_iter().enumerate().map(play).collect();
@@ -81,6 +81,7 @@ pub fn measure(world: &World, settings: Settings, arguments: &Arguments) -> anyh
             mean(|it| it.circuits),
             mean(|it| it.landmarks),
         );
+        println!("  she makes {:.2} requests, which take {:.0} µs", mean(|it| it.requests), mean(|it| it.planning_us));
         let mut refusals = BTreeMap::<&str, (f64, f64)>::new();
         for outcome in outcomes() {
             for cause in outcome.refusal.iter().filter(|_| outcome.planned == 0.0) {
@@ -102,22 +103,30 @@ fn is_foreseen(network: &Network, planning: &Planning, client: &Client, any_bure
     forecast.bureaus.iter().any(|it| it.spare_us.is_ok() && (any_bureau || hers == Some(&it.bureau)))
 }
 
-fn play(network: &Network, planning: &Planning, client: &Client, random: &mut StdRng) -> Outcome {
+fn play(network: &Network, planning: &Planning, client: &Client, any_bureau: bool, random: &mut StdRng) -> Outcome {
+    let mut client = client.clone();
     let (mut request, mut outcome) =
-        (Request::new(network.goal(client)), Outcome { clients: 1.0, ..Outcome::default() });
+        (Request::new(network.goal(&client)), Outcome { clients: 1.0, ..Outcome::default() });
     let (mut rounds, mut plans, LastMile { delay_ms, jitter_ms, .. }) = (0, 0, client.last_mile);
     while plans < PLANS && outcome.planned < CONTENT {
-        (request.may_scout, request.any_bureau) = (rounds < ROUNDS, true);
-        let pinged: Vec<usize> = match planning.answer(&network.map, &request, random) {
+        (request.may_scout, request.any_bureau, request.may_redirect) = (rounds < ROUNDS, true, any_bureau);
+        let (answer, cost) = cost_of(|| planning.answer(&network.map, &request, random));
+        (outcome.requests, outcome.planning_us) =
+            (outcome.requests + 1.0, outcome.planning_us + cost.as_micros() as f64);
+        if let Answer::PlanTo(endpoint, _) = answer {
+            client.endpoint = network.entries[network.world.relays.len()..].iter().position(|it| it.key == endpoint);
+            request.goal.endpoint = endpoint;
+        }
+        let pinged: Vec<usize> = match answer {
             Answer::Scout(relays) => {
                 (rounds, outcome.pings) = (rounds + 1, outcome.pings + relays.len() as f64);
                 outcome.rounds += 1.0;
                 relays.iter().map(|relay| number(relay.address)).collect()
             }
-            Answer::Plan(plan) => {
+            Answer::Plan(plan) | Answer::PlanTo(_, plan) => {
                 let mut entries = Vec::new();
                 for hops in plan.routes.iter().filter_map(|route| plan.hops(route)).take(TRIES) {
-                    let share = if outcome.planned < CONTENT { share(network, client, &hops) } else { break };
+                    let share = if outcome.planned < CONTENT { share(network, &client, &hops) } else { break };
                     if share > outcome.planned {
                         (outcome.planned, outcome.landmarks) =
                             (share, hops.iter().filter(|hop| hop.is_anchor()).count() as f64);
@@ -132,10 +141,10 @@ fn play(network: &Network, planning: &Planning, client: &Client, random: &mut St
                 plans += 1;
                 entries
             }
-            Answer::Forecast(_) | Answer::Rather(_) | Answer::Later { .. } => unreachable!("she asked for a plan"),
+            Answer::Forecast(_) | Answer::Later { .. } => unreachable!("she asked for a plan"),
             Answer::Refused(refusal) => {
                 let cause = format!("{:?}", refusal.cause).chars().take_while(char::is_ascii_alphabetic).collect();
-                (outcome.refusal, outcome.bureaus) = (Some(cause), refusal.bureaus);
+                outcome.refusal = Some(cause);
                 break;
             }
         };

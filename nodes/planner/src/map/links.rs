@@ -89,12 +89,15 @@ impl Spot {
     }
 
     /// A cheap key that sorts other spots by their distance.
+    #[inline]
     pub fn nearness(&self, other: &Self) -> u32 {
         self.chord_squared(other).to_bits()
     }
 
+    #[inline]
     fn chord_squared(&self, other: &Self) -> f32 {
-        self.direction.iter().zip(other.direction).map(|(a, b)| (a - b) * (a - b)).sum()
+        let ([a, b, c], [x, y, z]) = (self.direction, other.direction);
+        (a - x) * (a - x) + (b - y) * (b - y) + (c - z) * (c - z)
     }
 }
 
@@ -147,6 +150,34 @@ struct Measured {
     written: Option<(u32, f32)>,
 }
 
+/// What has been measured of the way between two areas.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Link {
+    /// The least, and the steady one.
+    paces: [f32; 2],
+    jitter_us: f32,
+    source: Source,
+}
+
+impl Link {
+    fn new(Measured { paces, source, .. }: &Measured) -> Self {
+        Self { paces: [paces.least(), paces.steady()], jitter_us: paces.unseen_jitter_us(), source: *source }
+    }
+
+    /// For two spots with this floor, whose link would otherwise be taken for a usual one.
+    #[inline]
+    pub fn rtts_us(self, floor_us: f32, usual_us @ [lucky_us, hopeful_us, slow_us]: [f32; 3]) -> [f32; 3] {
+        let [least_us, steady_us] = self.paces.map(|pace| pace * (floor_us + OVERHEAD_US) + self.jitter_us);
+        // The volunteer that answered may only claim to be there, and must not close the area to everyone else.
+        let doubted = |from_us: f32| self.source != Source::Anchors && least_us > from_us;
+        [
+            if doubted(slow_us) { lucky_us } else { least_us },
+            if doubted(slowest(usual_us)) { hopeful_us } else { least_us },
+            steady_us,
+        ]
+    }
+}
+
 impl Default for Links {
     fn default() -> Self {
         Self { measured: Pairs::default(), usual_paces: [FIRST_PACES; BANDS], spread: Spread::default() }
@@ -161,20 +192,10 @@ impl Links {
 
     /// The same for many pairs of spots in two areas, each by its floor.
     pub fn between(&self, one: Area, other: Area) -> impl Fn(f32) -> [f32; 3] {
-        let link = self.measured.get(one, other);
-        let link = link.map(|it| ([it.paces.least(), it.paces.steady()], it.paces.unseen_jitter_us(), it.source));
+        let link = self.measured.get(one, other).map(Link::new);
         move |floor_us| {
-            let span_us = floor_us + OVERHEAD_US;
-            let usual_us @ [lucky_us, hopeful_us, slow_us] = self.usual_over(floor_us);
-            let Some((paces, jitter_us, source)) = link else { return usual_us };
-            let [least_us, steady_us] = paces.map(|pace| pace * span_us + jitter_us);
-            // The volunteer that answered may only claim to be there, and must not close the area to everyone else.
-            let doubted = |from_us: f32| source != Source::Anchors && least_us > from_us;
-            [
-                if doubted(slow_us) { lucky_us } else { least_us },
-                if doubted(slowest(usual_us)) { hopeful_us } else { least_us },
-                steady_us,
-            ]
+            let usual_us = self.usual_over(floor_us);
+            link.map_or(usual_us, |link| link.rtts_us(floor_us, usual_us))
         }
     }
 
@@ -188,14 +209,16 @@ impl Links {
         slowest(self.usual_us(from, to))
     }
 
+    #[inline]
     pub fn usual_over(&self, floor_us: f32) -> [f32; 3] {
         let span_us = floor_us + OVERHEAD_US;
-        self.usual_paces[band(span_us)].map(|pace| pace * span_us + JITTER_US)
+        let [lucky, hopeful, sure] = self.usual_paces[band(span_us)];
+        [lucky * span_us + JITTER_US, hopeful * span_us + JITTER_US, sure * span_us + JITTER_US]
     }
 
     /// The areas to which an area's link has been measured.
-    pub fn measured_from(&self, area: Area) -> impl Iterator<Item = Area> {
-        self.measured.partners(area)
+    pub fn measured_from(&self, area: Area) -> impl Iterator<Item = (Area, Link)> {
+        self.measured.partners(area).filter_map(move |to| Some((to, Link::new(self.measured.get(area, to)?))))
     }
 
     /// Notes a sample, unless it is faster than light in fibre or a better source has measured the link.
@@ -263,7 +286,7 @@ fn quantiles(paces: &mut [f32]) -> [f32; 3] {
 }
 
 fn band(span_us: f32) -> usize {
-    let doublings = ((span_us / OVERHEAD_US).to_bits() >> (f32::MANTISSA_DIGITS - 1)).saturating_sub(127);
+    let doublings = ((span_us * (1.0 / OVERHEAD_US)).to_bits() >> (f32::MANTISSA_DIGITS - 1)).saturating_sub(127);
     (doublings as usize).min(BANDS - 1)
 }
 

@@ -28,11 +28,12 @@ pub(crate) use self::links::{LEAST_PACE, Outlook, Spot};
 use self::links::{Links, Source};
 pub(crate) use self::node::{Node, Traffic};
 use self::places::Places;
+pub(crate) use self::places::Ways;
 pub(crate) use self::sites::{SiteTable, Sites};
 use self::supply::Supplies;
 pub(crate) use self::supply::{Offer, Supply};
 use self::tables::Tables;
-pub(crate) use self::tables::{MANY_PLACES, SOME_PLACES, Toward, end_time};
+pub(crate) use self::tables::{MANY_PLACES, SOME_PLACES, at_most, end_time};
 pub(crate) use self::tick::{NEVER, TICK_US, Ticks, ticks};
 use alibi_protocol::advice::{Heard, Hops, Outcome, RelayId, Timing};
 
@@ -53,6 +54,9 @@ const BASE_SUSPICION: f32 = 0.05;
 const NOTABLE_SUSPICION: f32 = 0.01;
 const RECOUNT_EVERY_S: u32 = 10;
 const FEW_PLACES: usize = 256;
+/// A large map's tables stand this long, unless more than so many relays fall silent in a second.
+const TABLES_STAND_S: u32 = 4;
+const FEW_SILENCED: u32 = 16;
 /// A refit may rewrite every pair of places, so a large map waits a second more for each lot of this many. A young one
 /// waits for no more than this part of its age, since its first times soon give way to better.
 const LEAST_REFIT_S: u32 = 3;
@@ -71,6 +75,8 @@ pub struct Map {
     pub(crate) links: Links,
     supplies: Supplies,
     tables: Tables,
+    /// The reports of silence in this second.
+    silenced: u32,
     now_s: u32,
     refitted_s: u32,
     listening: briefing::Listening,
@@ -81,7 +87,6 @@ pub struct Map {
 impl Map {
     /// Adds a directory entry, or replaces the one with the same key.
     pub fn list(&mut self, entry: &Entry) {
-        self.tables = Tables::default();
         let id = RelayId::from(&entry.key);
         let mut blame = blame::Blame::default();
         if let Some(old) = self.nodes.get(&id) {
@@ -99,6 +104,7 @@ impl Map {
             Kind::Endpoint { .. } => drop(self.endpoints.insert(id)),
         }
         let place = self.places.join(entry.place(), entry.is_anchor(), &self.links);
+        self.outdate_tables(entry.is_anchor() || self.places.all()[place].relays == 1);
         let mut node = Node::new(entry.clone(), self.places.all()[place].spot, place);
         (node.blame, node.reported_s) = (blame, self.listening.now_s);
         node.site = entry.surveyed().map_or(0, |disc| self.sites.join(disc));
@@ -107,7 +113,7 @@ impl Map {
     }
 
     pub fn unlist(&mut self, key: &PublicKey) {
-        self.tables = Tables::default();
+        self.outdate_tables(false);
         let Some(id) = self.find(key).map(Node::id) else { return };
         let Some(mut node) = self.nodes.remove(&id) else { return };
         self.places.leave(node.place);
@@ -133,7 +139,7 @@ impl Map {
 
     /// Takes what a landmark or endpoint measured.
     pub fn surveyed(&mut self, surveyor: &PublicKey, timings: &[Timing]) {
-        self.outdate_small_tables();
+        self.outdate_tables(false);
         let surveyor = self.find(surveyor).filter(|node| node.entry.is_anchor());
         let Some((witness, from)) = surveyor.map(|node| (node.id(), node.spot)) else { return };
         self.nodes.entry(witness).and_modify(|node| node.reported_s = self.listening.hear());
@@ -144,6 +150,7 @@ impl Map {
                 Heard::Nothing => {
                     if node.missed_by.iter().all(|&(other, _)| other != witness) {
                         node.missed_by.push((witness, self.now_s));
+                        self.silenced += 1;
                     }
                     self.supplies.recount(node);
                     continue;
@@ -171,7 +178,7 @@ impl Map {
     /// Takes what a client learned of a circuit.
     pub fn heard(&mut self, report @ Report { feedback, .. }: &Report) {
         self.note_if_too_fast(report);
-        self.outdate_small_tables();
+        self.outdate_tables(false);
         for (relays, pings_us) in feedback.relays.windows(2).zip(feedback.pings_us.windows(2)) {
             self.pinged(relays[0], relays[1], pings_us);
         }
@@ -201,8 +208,9 @@ impl Map {
 
     /// Call this once a second. It returns the nodes that the directory should drop for their silence.
     pub fn tick(&mut self) -> Vec<Entry> {
-        self.tables = Tables::default();
         self.now_s += 1;
+        let has_lost_many = std::mem::take(&mut self.silenced) > FEW_SILENCED;
+        self.outdate_tables(has_lost_many || self.now_s.is_multiple_of(TABLES_STAND_S));
         self.listening.tick();
         self.refit_if_due();
         let surveyors = self.landmarks.len() + self.endpoints.len();
@@ -232,9 +240,9 @@ impl Map {
         silent
     }
 
-    /// A large map's are costly, and one timing seldom changes them. So they stand until the next tick.
-    fn outdate_small_tables(&mut self) {
-        if self.is_sparse() {
+    /// A large map's are costly, and one timing or relay seldom changes them. So they stand unless they `must` go.
+    fn outdate_tables(&mut self, must: bool) {
+        if must || self.is_sparse() {
             self.tables = Tables::default();
         }
     }

@@ -1,9 +1,9 @@
 //! What a planner has learned of one relay or endpoint, beyond what it says of itself.
 
-use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use alibi_base::planted::{Fault, planted};
-use alibi_proof::{Borders, Country};
+use alibi_proof::{Borders, Country, Policy};
 use alibi_records::snapshot::Entry;
 
 use super::blame::Blame;
@@ -52,7 +52,11 @@ pub(crate) struct Node {
     pub place: usize,
     /// Only an anchor has one.
     pub site: usize,
-    countries: OnceLock<Box<[Country]>>,
+    /// Two bits for each country: whether its region holds the claimed place, and whether that has been worked out.
+    countries: [AtomicU64; 8],
+    /// These follow from the rest, by the traffic. A search reads them thousands of times.
+    delays: [Ticks; Traffic::ALL.len()],
+    rooms: [f32; Traffic::ALL.len()],
     /// How much longer it took to answer its nearest surveyors than its claimed place explains.
     lateness_us: Recent,
     /// The same, at the times when no crowd explained it.
@@ -74,12 +78,14 @@ pub(crate) struct Node {
 impl Node {
     pub fn new(entry: Entry, spot: Spot, place: usize) -> Self {
         let (lateness_us, idle_lateness_us, missed_by, counted) = Default::default();
-        Self {
+        let mut node = Self {
             entry,
             spot,
             place,
             site: 0,
-            countries: OnceLock::new(),
+            countries: Default::default(),
+            delays: Default::default(),
+            rooms: Default::default(),
             lateness_us,
             idle_lateness_us,
             delay_us: 0.0,
@@ -90,12 +96,29 @@ impl Node {
             missed_by,
             reported_s: 0,
             counted,
-        }
+        };
+        node.derive();
+        node
     }
 
-    /// Those whose regions hold its claimed place.
-    pub fn countries(&self) -> &[Country] {
-        self.countries.get_or_init(|| Borders::current().countries_at(self.entry.place()).into())
+    fn derive(&mut self) {
+        let room = |load: f32| ((full_load(self.entry.capacity as f32) - load) / AMPLE_SPARE).clamp(0.0, 1.0);
+        self.rooms = [room(self.load), room(0.0)];
+        // An endpoint's hold is not timed.
+        let is_relay = self.entry.endpoint_name().is_none();
+        self.delays = Traffic::ALL.map(|traffic| if is_relay { ticks(self.delay_us(traffic)) } else { 0 });
+    }
+
+    /// Whether a country's region holds its claimed place.
+    pub fn is_in(&self, country: Country) -> bool {
+        let (borders, place) = (Borders::current(), self.entry.place().into());
+        let work_out = || borders.regions(&Policy::new([country], false)).is_ok_and(|region| region.touches(place));
+        let index = borders.countries().binary_search(&country).unwrap_or(usize::MAX);
+        let (Some(word), shift) = (self.countries.get(index / 32), 2 * (index % 32)) else { return work_out() };
+        if word.load(Relaxed) >> shift & 0b10 == 0 {
+            word.fetch_or((0b10 | u64::from(work_out())) << shift, Relaxed);
+        }
+        word.load(Relaxed) >> shift & 1 == 1
     }
 
     pub fn id(&self) -> RelayId {
@@ -106,7 +129,7 @@ impl Node {
         self.load = load as f32;
         self.expected_wait_us = wait_us(self.load, self.entry.capacity.max(1) as f32);
         if planted(Fault::ClaimedPositions) {
-            return;
+            return self.derive();
         }
         self.lateness_us.push(late_us);
         if !self.is_crowded() {
@@ -114,6 +137,7 @@ impl Node {
         }
         self.delay_us = (self.idle_lateness_us.steady() - NOISE_US).max(0.0);
         self.queue_us = (self.lateness_us.least_of(2) - NOISE_US - self.delay_us).max(0.0);
+        self.derive();
     }
 
     pub fn is_crowded(&self) -> bool {
@@ -156,8 +180,9 @@ impl Node {
         self.counted[Traffic::Present as usize].weight()
     }
 
+    /// What it adds to each of its links.
     pub fn delay(&self, traffic: Traffic) -> Ticks {
-        ticks(self.delay_us(traffic))
+        self.delays[traffic as usize]
     }
 
     pub fn is_available(&self, traffic: Traffic) -> bool {
@@ -166,8 +191,7 @@ impl Node {
 
     /// From 0, when it is full, to 1.
     pub fn room(&self, traffic: Traffic) -> f32 {
-        let load = if traffic == Traffic::Present { self.load } else { 0.0 };
-        ((full_load(self.entry.capacity as f32) - load) / AMPLE_SPARE).clamp(0.0, 1.0)
+        self.rooms[traffic as usize]
     }
 
     /// From 0 to 1: how well it has behaved.

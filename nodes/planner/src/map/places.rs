@@ -6,7 +6,7 @@
 use alibi_proof::Point;
 use foldhash::HashMap;
 
-use super::links::{Area, Links, Outlook, Spot};
+use super::links::{Area, Link, Links, Outlook, Spot};
 use super::tick::{Ticks, ticks};
 
 /// A place is this many to a degree, so no relay is more than 5 km from the middle of its own.
@@ -25,7 +25,7 @@ type Cell = (i16, i16);
 #[derive(Debug)]
 pub(crate) struct Place {
     pub spot: Spot,
-    relays: usize,
+    pub relays: usize,
     cell: Cell,
 }
 
@@ -40,6 +40,14 @@ pub(crate) struct Places {
     sure: Vec<Ticks>,
     /// The diagonals of those two.
     within: [Vec<Ticks>; 2],
+}
+
+/// The ways from one spot to each place.
+pub(crate) struct Ways {
+    /// By straight fibre.
+    pub floors_us: Vec<f32>,
+    /// As predicted, under each outlook.
+    pub rtts_us: [Vec<f32>; 3],
 }
 
 impl Default for Places {
@@ -114,25 +122,37 @@ impl Places {
 
     pub fn rewrite_all(&mut self, links: &Links) {
         for from in 0..self.all.len() {
-            let rtts_us = self.links_from(&self.all[from].spot, links);
+            let rtts_us = self.links_from(&self.all[from].spot, links).rtts_us;
             let tables = [(&mut self.hopeful, Outlook::Hopeful), (&mut self.sure, Outlook::Sure)];
             for ((table, outlook), within) in tables.into_iter().zip(&mut self.within) {
                 let row = &mut table[from * MOST_PLACES..];
-                row.iter_mut().zip(&rtts_us).for_each(|(link, rtts_us)| *link = ticks(rtts_us[outlook as usize]));
+                row.iter_mut().zip(&rtts_us[outlook as usize]).for_each(|(link, &rtt_us)| *link = ticks(rtt_us));
                 within[from] = row[from];
             }
         }
     }
 
-    /// The predicted RTT from a spot to each place, under each outlook.
-    pub fn links_from(&self, from: &Spot, links: &Links) -> Vec<[f32; 3]> {
+    fn links_from(&self, from: &Spot, links: &Links) -> Ways {
+        self.links_given(from, self.measured_from(from.area, links), links)
+    }
+
+    /// The places to which an area's link has been measured.
+    pub fn measured_from(&self, area: Area, links: &Links) -> impl Iterator<Item = (usize, Link)> {
+        links.measured_from(area).flat_map(|(to, link)| self.in_area(to).iter().map(move |&place| (place, link)))
+    }
+
+    /// [`Self::links_from`], given those.
+    pub fn links_given(&self, from: &Spot, measured: impl Iterator<Item = (usize, Link)>, links: &Links) -> Ways {
         let floors_us = from.floors_us(self.all.iter().map(|place| &place.spot));
-        let mut rtts_us: Vec<[f32; 3]> = floors_us.iter().map(|&floor_us| links.usual_over(floor_us)).collect();
-        for area in links.measured_from(from.area) {
-            let link = links.between(from.area, area);
-            self.in_area(area).iter().for_each(|&place| rtts_us[place] = link(floors_us[place]));
+        let [mut lucky, mut hopeful, mut sure] = [(); 3].map(|()| vec![0.0; floors_us.len()]);
+        for (((lucky, hopeful), sure), &floor_us) in lucky.iter_mut().zip(&mut hopeful).zip(&mut sure).zip(&floors_us) {
+            [*lucky, *hopeful, *sure] = links.usual_over(floor_us);
         }
-        rtts_us
+        for (place, link) in measured {
+            let usual_us = [lucky[place], hopeful[place], sure[place]];
+            [lucky[place], hopeful[place], sure[place]] = link.rtts_us(floors_us[place], usual_us);
+        }
+        Ways { floors_us, rtts_us: [lucky, hopeful, sure] }
     }
 
     /// The place that must do for a spot that has none of its own, if there is too little room for another.
@@ -161,9 +181,8 @@ impl Places {
         };
         self.by_cell.insert(cell, number);
         self.by_area.entry(spot.area).or_default().push(number);
-        for (other, rtts_us) in self.links_from(&spot, links).into_iter().enumerate() {
-            self.write(number, other, rtts_us);
-        }
+        let [lucky, hopeful, sure] = self.links_from(&spot, links).rtts_us;
+        (0..self.all.len()).for_each(|other| self.write(number, other, [lucky[other], hopeful[other], sure[other]]));
         number
     }
 

@@ -5,20 +5,22 @@ use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use alibi_base::Hash;
 use alibi_proof::Disc;
 
-use super::Ticks;
+use super::{Spot, Ticks};
 
 /// A *site* is a disc that some anchor has. It keeps its number after its anchors have gone, until a new one takes that.
 #[derive(Debug)]
 pub(crate) struct Sites {
     discs: Vec<Disc>,
     anchors: Vec<usize>,
+    /// The least time of a link, from each to itself and to each before it.
+    least: Vec<Vec<Ticks>>,
     /// It changes only when a number comes to mean another disc.
     pub numbering: Hash,
 }
 
 impl Default for Sites {
     fn default() -> Self {
-        Self { discs: Vec::new(), anchors: Vec::new(), numbering: Hash::ZERO }
+        Self { discs: Vec::new(), anchors: Vec::new(), least: Vec::new(), numbering: Hash::ZERO }
     }
 }
 
@@ -32,11 +34,26 @@ impl Sites {
                 self.discs.len() - 1
             });
             self.discs[site] = disc;
+            self.least.resize(self.discs.len(), Vec::new());
+            for (other, known) in self.discs.iter().enumerate() {
+                let row = &mut self.least[site.max(other)];
+                row.resize(site.max(other) + 1, 0);
+                row[site.min(other)] = Spot::from(disc.centre).least_ticks(&known.centre.into());
+            }
             self.numbering = Hash::of("alibi plan sites", &self.discs);
             site
         });
         self.anchors[site] += 1;
         site
+    }
+
+    pub fn count(&self) -> usize {
+        self.discs.len()
+    }
+
+    /// No link between two sites is faster than this.
+    pub fn least_ticks(&self, one: usize, other: usize) -> Ticks {
+        self.least[one.max(other)][one.min(other)]
     }
 
     pub fn leave(&mut self, site: usize) {
@@ -59,6 +76,7 @@ impl SiteTable {
     }
 
     /// No time is negative.
+    #[inline]
     pub fn get_or_insert_with(&self, from: Option<usize>, to: usize, make: impl FnOnce() -> Ticks) -> Ticks {
         self.get(from, to).unwrap_or_else(|| {
             let time = make();

@@ -24,6 +24,8 @@ pub(super) struct Supplies {
 #[derive(Debug, Default)]
 pub(crate) struct Supply {
     pub weights: Vec<u32>,
+    /// Their sum.
+    pub weight: u32,
     /// [`NEVER`] where there is none.
     pub least_delays: Vec<Ticks>,
     /// Each place's are in order.
@@ -128,6 +130,7 @@ impl Supply {
         if old.offer == new.offer {
             return;
         }
+        self.weight = self.weight - old.weight() + new.weight();
         let (offers, weight) = (&mut self.offers[place], &mut self.weights[place]);
         if let Some(offer) = old.offer {
             offers.remove(offers.partition_point(|other| *other < offer));

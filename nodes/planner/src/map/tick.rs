@@ -5,6 +5,9 @@ pub(crate) type Ticks = i16;
 pub(crate) const TICK_US: i32 = 25;
 pub(crate) const NEVER: Ticks = Ticks::MAX;
 
+/// To the nearest. A cast does not vectorise, so this adds a number that leaves a float no bits for a fraction.
+#[inline]
 pub(crate) fn ticks(time_us: f32) -> Ticks {
-    (time_us / TICK_US as f32 + 0.5) as Ticks
+    const WHOLE: f32 = (3 << (f32::MANTISSA_DIGITS - 2)) as f32;
+    ((time_us * (1.0 / TICK_US as f32)).clamp(Ticks::MIN.into(), NEVER.into()) + WHOLE).to_bits() as Ticks
 }

@@ -5,12 +5,14 @@
 //! searched for each country, and a new set of known countries needs no search. Nor does anything but a new anchor's own
 //! stages, when one comes or moves.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use alibi_base::{Hash, InUse};
-use alibi_proof::{AtLeast, Borders, Country, Disc, LegLimits, Margin, Point, Policy, Reason, Regions, Stage, Terms};
+use alibi_proof::{AtLeast, Borders, Country, Disc, LegLimits, Margin, Point, Policy, Reason, Regions, Stage};
 
 use crate::map::{NEVER, Node, SiteTable, Sites, TICK_US, Ticks};
 
@@ -65,15 +67,55 @@ impl Geometry {
         self.ways.enter_period(now_s / IDLE_S);
         self.countries.enter_period(now_s / IDLE_S);
     }
+
+    /// The shortest way that touches a part. `areas` are those of the policy that it is of.
+    fn length(&self, part: Part, areas: &[Disc], from: Option<Point>, to: Point) -> AtLeast {
+        let length = self.lengths.get_or_insert_with(&(part, from, to), || {
+            self.searches.fetch_add(1, Relaxed);
+            let regions = Borders::current().regions(&match part {
+                Part::Country(country) => Policy::new([country], false),
+                Part::Areas(_) => Policy { areas: areas.into(), ..Policy::new([], false) },
+            })?;
+            Ok::<_, Reason>(from.map_or_else(|| regions.gap(to), |from| regions.rough_detour(from, to, MOST_STEPS)))
+        });
+        length.expect("the policy's regions are known")
+    }
+
+    /// The countries and alliances that matter for never-twice, each as its gap from the first landmark and the last stage's
+    /// detour through it. No detour is under the gaps of its two ends, which rules out most countries with no search. The rest
+    /// are searched once for each last stage, whatever the first.
+    fn watchers(&self, policy: &Policy, first: Point, [from, to]: [Point; 2]) -> Vec<(AtLeast, AtLeast)> {
+        let (countries, [gaps, from_gaps, to_gaps]) =
+            (Borders::current().countries(), [first, from, to].map(|end| Borders::current().gaps(end)));
+        let detour = |country| self.length(Part::Country(country), &[], Some(from), to);
+        let mut nearest_first = Vec::from_iter(gaps.iter().copied().zip(0..));
+        nearest_first.sort_unstable();
+        let (mut watchers, mut least) = (Vec::new(), AtLeast::ENDLESS);
+        for (gap, index) in nearest_first {
+            if from_gaps[index] + to_gaps[index] < least {
+                least = least.min(detour(countries[index]));
+                watchers.push((gap, least));
+            }
+        }
+        let gap = |country| self.length(Part::Country(country), &[], None, first);
+        let members = policy.alliances.iter().map(|alliance| alliance.members.iter().copied());
+        watchers.extend(members.filter_map(|all| all.clone().map(gap).min().zip(all.map(detour).min())));
+        watchers
+    }
 }
 
 /// One policy and one endpoint. Limits are in ticks.
 pub(super) struct Bounds<'a> {
     geometry: &'a Geometry,
+    sites: &'a Sites,
+    policy: &'a Policy,
     endpoint: Disc,
     margin: Margin,
-    once: Option<Excluded>,
-    twice: Option<Twice>,
+    once: Option<Rc<Excluded>>,
+    /// Of all in the policy that never-twice depends on, if that limits stages.
+    twice: Option<Hash>,
+    /// The endpoint's country and its allies. No last stage excludes them, so under never-twice the first must.
+    bureau_side: OnceCell<Excluded>,
     /// Whether stages must meet the policy. If not, it only says where no relay may be.
     limits_stages: bool,
 }
@@ -91,14 +133,6 @@ enum Part {
     Country(Country),
     /// All of a policy's own.
     Areas(Hash),
-}
-
-struct Twice {
-    /// The policy, less what it forbids outright.
-    policy: Policy,
-    hash: Hash,
-    /// The endpoint's country and its allies. No last stage excludes them, so the first must.
-    bureau_side: Excluded,
 }
 
 impl Excluded {
@@ -131,24 +165,41 @@ impl Excluded {
     }
 
     fn length(&self, geometry: &Geometry, part: Part, from: Option<Point>, to: Point) -> AtLeast {
-        let length = geometry.lengths.get_or_insert_with(&(part, from, to), || {
-            geometry.searches.fetch_add(1, Relaxed);
-            let regions = Borders::current().regions(&match part {
-                Part::Country(country) => Policy::new([country], false),
-                Part::Areas(_) => Policy { areas: self.areas.clone(), ..Policy::new([], false) },
-            })?;
-            Ok::<_, Reason>(from.map_or_else(|| regions.gap(to), |from| regions.rough_detour(from, to, MOST_STEPS)))
-        });
-        length.expect("the whole set has regions")
+        geometry.length(part, &self.areas, from, to)
     }
 }
 
 impl<'a> Bounds<'a> {
-    pub fn new(geometry: &'a Geometry, sites: &Sites, policy: &Policy, endpoint: Disc) -> Result<Self, Reason> {
+    pub fn new(geometry: &'a Geometry, sites: &'a Sites, policy: &'a Policy, endpoint: Disc) -> Result<Self, Reason> {
         let margin = policy.check()?;
-        let once = policy.never_once().then(|| Excluded::new(geometry, sites, policy)).transpose()?;
-        let twice = policy.never_twice.then(|| Twice::new(geometry, sites, policy, endpoint)).transpose()?;
-        Ok(Self { geometry, endpoint, margin, once, twice, limits_stages: true })
+        let once = policy.never_once().then(|| Excluded::new(geometry, sites, policy)).transpose()?.map(Rc::new);
+        for alliance in policy.alliances.iter().filter(|_| policy.never_twice) {
+            Borders::current().regions(&Policy::new(alliance.members.iter().copied(), false))?;
+        }
+        let twice =
+            policy.never_twice.then(|| Hash::of("alibi plan alliances", &(&policy.alliances, policy.margin_ppm)));
+        let bureau_side = OnceCell::new();
+        Ok(Self { geometry, sites, policy, endpoint, margin, once, twice, bureau_side, limits_stages: true })
+    }
+
+    pub fn toward(&self, endpoint: Disc) -> Self {
+        Self { endpoint, once: self.once.clone(), bureau_side: OnceCell::new(), ..*self }
+    }
+
+    fn bureau_side(&self) -> Option<&Excluded> {
+        let work_out = || {
+            let holding = || Ok::<_, Reason>(Borders::current().countries_at(self.endpoint.centre).into());
+            let holding = self.geometry.countries.get_or_insert_with(&self.endpoint, holding)?;
+            let allies = self.policy.alliances.iter().map(|alliance| &alliance.members);
+            let allies = allies.filter(|members| holding.iter().any(|country| members.contains(country))).flatten();
+            let side = BTreeSet::from_iter(holding.iter().chain(allies).copied());
+            Excluded::new(
+                self.geometry,
+                self.sites,
+                &Policy { margin_ppm: self.policy.margin_ppm, ..Policy::new(side, false) },
+            )
+        };
+        self.twice.map(|_| self.bureau_side.get_or_init(|| work_out().expect("the policy's countries are known")))
     }
 
     pub fn without_limits(self) -> Self {
@@ -156,7 +207,7 @@ impl<'a> Bounds<'a> {
     }
 
     fn limiting(&self) -> Option<&Excluded> {
-        self.once.as_ref().filter(|_| self.limits_stages)
+        self.once.as_deref().filter(|_| self.limits_stages)
     }
 
     pub fn forbids(&self, disc: Disc) -> bool {
@@ -166,14 +217,14 @@ impl<'a> Bounds<'a> {
     /// The same for a relay's claimed place.
     pub fn forbids_relay(&self, relay: &Node) -> bool {
         self.once.as_ref().is_some_and(|once| match once.areas[..] {
-            [] => relay.countries().iter().any(|&country| once.parts.contains(&Part::Country(country))),
+            [] => self.policy.never.iter().any(|&country| relay.is_in(country)),
             _ => once.regions.touches(relay.entry.place().into()),
         })
     }
 
     /// Whether never-twice takes this for one side with the endpoint.
     pub fn is_beside_bureau(&self, disc: Disc) -> bool {
-        self.twice.as_ref().is_some_and(|twice| twice.bureau_side.regions.touches(disc))
+        self.bureau_side().is_some_and(|side| side.regions.touches(disc))
     }
 
     /// The never-once limit on the stage from an anchor, or from the client, to the next.
@@ -182,32 +233,35 @@ impl<'a> Bounds<'a> {
     }
 
     /// The never-once limit on the stage between two anchors, if it allows this time.
+    #[inline]
     pub fn allowing(&self, from: &Node, to: &Node, time: i32) -> Option<i32> {
         let Some(once) = self.limiting() else { return Some(UNLIMITED) };
-        let limit = once.limits.get(Some(from.site), to.site).map(i32::from).or_else(|| {
-            // A detour need only go from either end to the region and back, which spares most searches of the borders.
-            let excursion = self.stage(None, from).min(self.stage(None, to));
-            let most = i32::from(from.spot.least_ticks(&to.spot)) + excursion + DISAGREEMENT;
-            (time <= most).then(|| self.stage(Some(from), to))
-        });
-        limit.filter(|&limit| time <= limit)
+        let limit = once.limits.get(Some(from.site), to.site).map(i32::from);
+        limit.or_else(|| self.unless_too_near(from, to, time)).filter(|&limit| time <= limit)
+    }
+
+    /// A detour need only go from either end to the region and back, which spares most searches of the borders.
+    fn unless_too_near(&self, from: &Node, to: &Node, time: i32) -> Option<i32> {
+        let excursion = self.stage(None, from).min(self.stage(None, to));
+        let most = i32::from(self.sites.least_ticks(from.site, to.site)) + excursion + DISAGREEMENT;
+        (time <= most).then(|| self.stage(Some(from), to))
     }
 
     /// No first stage that ends here is allowed more, whatever follows it.
     pub fn most_first(&self, anchor: &Node) -> i32 {
-        let twice = self.twice.as_ref().map_or(UNLIMITED, |twice| self.excluding(&twice.bureau_side, None, anchor));
+        let twice = self.bureau_side().map_or(UNLIMITED, |side| self.excluding(side, None, anchor));
         self.stage(None, anchor).min(twice)
     }
 
-    /// The ways to meet never-twice with these as the first landmark and the last.
-    pub fn ways(&self, first: Disc, last: Disc) -> Option<Ways> {
-        let (twice, anchors) = (self.twice.as_ref()?, [first, last, self.endpoint]);
-        let ways = self.geometry.ways.get_or_insert_with(&(twice.hash, anchors), || {
-            let terms = Terms::new(Borders::current(), &twice.policy, &anchors)?;
-            let limits = |way: &LegLimits| [way.entry_rtt_us, way.exit_rtt_us].map(limit);
-            Ok::<Ways, Reason>(terms.leg_limits().unwrap_or_default().iter().rev().map(limits).collect())
+    /// The ways to meet never-twice with these as the first landmark, the last, and the endpoint.
+    pub fn ways(&self, anchors @ [first, last, endpoint]: [Disc; 3]) -> Option<Ways> {
+        let ways = self.geometry.ways.get_or_insert_with(&(self.twice?, anchors), || {
+            let ends = [last.min(endpoint), last.max(endpoint)];
+            let watchers = self.geometry.watchers(self.policy, first.centre, ends.map(|end| end.centre));
+            let ways = LegLimits::against(watchers, Borders::current(), self.margin, first, ends);
+            Ok::<Ways, Reason>(ways.iter().rev().map(|way| [way.entry_rtt_us, way.exit_rtt_us].map(limit)).collect())
         });
-        Some(ways.unwrap_or_default())
+        ways.ok()
     }
 
     fn excluding(&self, excluded: &Excluded, from: Option<&Node>, to: &Node) -> i32 {
@@ -223,24 +277,6 @@ impl<'a> Bounds<'a> {
             capped(stage.max_rtt_us().map_or(UNLIMITED, limit))
         };
         excluded.limits.get_or_insert_with(from.map(|from| from.site), to.site, work_out).into()
-    }
-}
-
-impl Twice {
-    fn new(geometry: &Geometry, sites: &Sites, policy: &Policy, endpoint: Disc) -> Result<Self, Reason> {
-        let (alliances, margin_ppm) = (policy.alliances.clone(), policy.margin_ppm);
-        let policy = Policy { alliances, margin_ppm, ..Policy::new([], true) };
-        let holding = || Ok::<_, Reason>(Borders::current().countries_at(endpoint.centre).into());
-        let holding = geometry.countries.get_or_insert_with(&endpoint, holding)?;
-        let mut side = BTreeSet::from_iter(holding.iter().copied());
-        for alliance in &policy.alliances {
-            Borders::current().regions(&Policy::new(alliance.members.iter().copied(), false))?;
-            if holding.iter().any(|country| alliance.members.contains(country)) {
-                side.extend(&alliance.members);
-            }
-        }
-        let bureau_side = Excluded::new(geometry, sites, &Policy { margin_ppm, ..Policy::new(side, false) })?;
-        Ok(Self { hash: Hash::of("alibi plan alliances", &policy), policy, bureau_side })
     }
 }
 

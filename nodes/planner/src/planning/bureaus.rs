@@ -4,7 +4,7 @@ use alibi_base::Hash;
 use rand::Rng;
 
 use super::forecast::{Forecaster, spare};
-use super::score::{FAIR_SLACK, GOOD_SLACK, LEAST_SLACK, SAFE_SLACK};
+use super::score::{FAIR_SLACK, LEAST_SLACK, SAFE_SLACK};
 use super::search::Search;
 use super::whereabouts::Whereabouts;
 use super::{Planning, REFUSAL_KEPT_S};
@@ -44,27 +44,11 @@ impl Planning {
         ranked.into_iter().filter(|name| Some(name.as_str()) != asked).take(MOST_NAMED).collect()
     }
 
-    /// A few that should leave her room to spare, with no luck in her first link.
-    pub(super) fn safe_bureaus(
-        &self,
-        map: &Map,
-        request: &Request,
-        her: Whereabouts,
-        random: &mut impl Rng,
-    ) -> Vec<String> {
-        let (forecaster, mut named) = (Forecaster::new(self, map, request, her).without_hope(), Vec::new());
-        forecaster.promises(&in_order(&forecaster, request, her, random), |endpoint, promise| {
-            named.extend(endpoint.entry.endpoint_name().filter(|_| promise >= GOOD_SLACK).map(str::to_owned));
-            named.len() == MOST_NAMED
-        });
-        named
-    }
-
     /// Those that are safe come first, roughly by nearness, and then the others by their slack. A client who is only told
     /// of them gets none without a route, and no close call, which her next pings may reverse, beside a safe one.
     fn ranked_bureaus(&self, map: &Map, request: &Request, her: Whereabouts, random: &mut impl Rng) -> Vec<String> {
         let (forecaster, mut named) = (Forecaster::new(self, map, request, her), Vec::new());
-        forecaster.promises(&in_order(&forecaster, request, her, random), |endpoint, promise| {
+        forecaster.promises(&in_order(forecaster.bureaus(), request, her, random), |endpoint, promise| {
             let drawn = |search: &Search| spare(search, random).map(|spare| spare.weighed.min(promise));
             let slack =
                 if request.any_bureau { Some(promise) } else { forecaster.toward(endpoint, drawn).ok().flatten() };
@@ -81,8 +65,8 @@ impl Planning {
 }
 
 /// Roughly the nearest first, of those that are likely to be far enough.
-fn in_order<'a>(
-    forecaster: &Forecaster<'a>,
+pub(super) fn in_order<'a>(
+    mut bureaus: Vec<&'a Node>,
     request: &Request,
     her: Whereabouts,
     random: &mut impl Rng,
@@ -91,7 +75,6 @@ fn in_order<'a>(
         way_us if request.goal.policy.never_twice && request.any_bureau => way_us.max(2.0 * APART_US - way_us),
         way_us => way_us,
     };
-    let mut bureaus = forecaster.bureaus();
     bureaus.sort_by_cached_key(|node| (way_us(node) * random.random_range(1.0..SHUFFLE)) as u32);
     bureaus
 }

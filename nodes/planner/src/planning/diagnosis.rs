@@ -99,7 +99,7 @@ impl Planning {
         look: impl FnOnce(&Search) -> T,
     ) -> Option<T> {
         let Setting { map, her, endpoint, .. } = *search.scene.setting;
-        let setting = Setting::new(self, traffic, map, request, her, endpoint).ok()?;
+        let setting = Setting::new(self, traffic, map, request, her, endpoint).ok()?.with_ways_of(search.scene.setting);
         Some(look(&Search::new(&Scene::from(&setting, Outlook::Sure, First::new(search.scene.first.to_vec())))))
     }
 }

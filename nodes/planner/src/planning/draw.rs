@@ -12,7 +12,7 @@ use super::graph::Fork;
 use super::scene::{Predicted, apart};
 use super::score::{Class, Stage};
 use super::setting::Setting;
-use crate::map::{NEVER, Node, Offer, TICK_US, Ticks};
+use crate::map::{NEVER, Node, Offer, TICK_US, Ticks, at_most};
 use alibi_protocol::advice::{MOST_HOPS, Purpose, RelayId};
 
 /// The circuits that one draw begins, and the volunteers that it tries at each hop of one.
@@ -95,7 +95,9 @@ impl<'a> Draw<'_, 'a> {
             begun.extend(middles.map(begin));
         }
         // A beginning that few volunteers can finish would send those few far more than their share.
-        let mut turn = |begun: &Begun<'a>| -random.random::<f32>().ln() / self.prospects(begun);
+        let has_choice = begun.len() > 1;
+        let mut turn =
+            |begun: &Begun<'a>| if has_choice { -random.random::<f32>().ln() / self.prospects(begun) } else { 0.0 };
         let mut begun: Vec<(f32, Begun)> = begun.into_iter().map(|begun| (turn(&begun), begun)).collect();
         begun.sort_by(|a, b| a.0.total_cmp(&b.0));
         begun.iter().find_map(|(_, begun)| self.finish(begun, random))
@@ -103,7 +105,7 @@ impl<'a> Draw<'_, 'a> {
 
     /// Draws a course's landmarks, and takes the first for the second relay.
     fn walk(&self, course: &Course<'a>, longest: i32, random: &mut impl Rng) -> Begun<'a> {
-        let mut stages = course.onward.walk(longest - course.rtt(), self.field.scene.toward.traffic, random);
+        let mut stages = course.onward.walk(longest - course.rtt(), self.field.scene.setting.traffic, random);
         stages.last_mut().into_iter().for_each(|last| last.limit = last.limit.min(course.most_last));
         stages.insert(0, course.first);
         let spare = Spare {
@@ -180,10 +182,15 @@ impl<'a> Begun<'a> {
 }
 
 /// The share of all volunteers' weight that is in places whose time is within so much of the least.
-fn share_within(setting: &Setting, times: impl Iterator<Item = Ticks> + Clone, spare: i32) -> f32 {
-    let (most, weights) = (capped(i32::from(times.clone().fold(NEVER, Ticks::min)) + spare), &setting.supply.weights);
-    let within = times.zip(weights).map(|(time, &weight)| u32::from(time <= most) * weight);
-    within.sum::<u32>() as f32 / weights.iter().sum::<u32>() as f32
+fn share_within(setting: &Setting, times: impl Iterator<Item = Ticks>, spare: i32) -> f32 {
+    let times = Vec::from_iter(times);
+    let (most, weights) =
+        (capped(i32::from(times.iter().copied().fold(NEVER, Ticks::min)) + spare), &setting.supply.weights);
+    let within = times
+        .iter()
+        .zip(weights)
+        .fold(0_u32, |sum, (&time, &weight)| sum.wrapping_add(if time <= most { weight } else { 0 }));
+    within as f32 / setting.supply.weight as f32
 }
 
 /// The volunteers that fit one hop, to be drawn by weight and none twice.
@@ -192,6 +199,8 @@ pub(super) struct Volunteers<'a> {
     hop: usize,
     spare: i32,
     places: Vec<Place>,
+    /// Of those together.
+    weight: u32,
     drawn: Vec<RelayId>,
 }
 
@@ -204,13 +213,15 @@ struct Place {
 
 impl<'a> Volunteers<'a> {
     /// Takes the time by way of each place, and how much more than the least of those it may be.
-    pub fn new(setting: &'a Setting<'a>, hop: usize, times: impl Iterator<Item = Ticks> + Clone, spare: i32) -> Self {
-        let least = i32::from(times.clone().fold(NEVER, Ticks::min));
-        let (weights, most) = (&setting.supply.weights, capped(least + spare));
-        let place =
-            |(number, time): (usize, Ticks)| Place { number, weight: weights[number], spent: i32::from(time) - least };
-        let places = times.enumerate().filter(|&(_, time)| time <= most).map(place).collect();
-        Self { setting, hop, spare, places, drawn: Vec::new() }
+    pub fn new(setting: &'a Setting<'a>, hop: usize, times: impl Iterator<Item = Ticks>, spare: i32) -> Self {
+        let times = Vec::from_iter(times);
+        let (least, weights) = (i32::from(times.iter().copied().fold(NEVER, Ticks::min)), &setting.supply.weights);
+        let (mut places, mut weight) = (Vec::with_capacity(times.len()), 0);
+        at_most(&times, capped(least + spare)).for_each(|number| {
+            weight += weights[number];
+            places.push(Place { number, weight: weights[number], spent: i32::from(times[number]) - least });
+        });
+        Self { setting, hop, spare, places, weight, drawn: Vec::new() }
     }
 
     /// A volunteer that suits, and what it takes beyond the least.
@@ -218,7 +229,7 @@ impl<'a> Volunteers<'a> {
         let setting = self.setting;
         // One operator may have hundreds of relays in a place, so the search is bounded.
         for _ in 0..TRIES * BEGINNINGS {
-            let (index, _) = by_weight(&self.places, |place| place.weight, random)?;
+            let index = by_weight(self.places.iter().map(|place| place.weight), self.weight, random)?;
             let place = &mut self.places[index];
             let least_delay = setting.least_delays(self.hop)[place.number];
             // A round trip waits for a relay once each way.
@@ -226,13 +237,17 @@ impl<'a> Volunteers<'a> {
             let offers = setting.supply.offers(place.number);
             let offers = &offers[..offers.partition_point(|offer| spent(offer.delay) <= self.spare)];
             let is_open = |offer: &Offer| setting.may_take(self.hop, offer) && !self.drawn.contains(&offer.relay);
-            let Some((chosen, total)) = by_weight(offers, |it| if is_open(it) { it.weight } else { 0 }, random) else {
+            let weights = offers.iter().map(|it| if is_open(it) { it.weight } else { 0 });
+            let total = weights.clone().sum();
+            self.weight -= place.weight;
+            let Some(chosen) = by_weight(weights, total, random) else {
                 self.places.swap_remove(index);
                 continue;
             };
             let offer = offers[chosen];
             let (node, spent) = (setting.map.node(offer.relay)?, spent(offer.delay));
             place.weight = total - offer.weight;
+            self.weight += place.weight;
             self.drawn.push(offer.relay);
             // Being the only relay that fits must not save a suspect, while a circuit with less slack could avoid it.
             if suits(node) && random.random::<f32>() >= node.blame.suspicion() && setting.allows(node) {
@@ -243,9 +258,8 @@ impl<'a> Volunteers<'a> {
     }
 }
 
-/// One of these at random, and the weight of them all.
-fn by_weight<T>(all: &[T], weight: impl Fn(&T) -> u32, random: &mut impl Rng) -> Option<(usize, u32)> {
-    let total: u32 = all.iter().map(&weight).sum();
+/// The place of one of these at random, given their sum.
+fn by_weight(mut weights: impl Iterator<Item = u32>, total: u32, random: &mut impl Rng) -> Option<usize> {
     let mut lot = random.random_range(0..total.max(1));
-    Some((all.iter().position(|it| lot.checked_sub(weight(it)).map(|left| lot = left).is_none())?, total))
+    weights.position(|weight| lot.checked_sub(weight).map(|left| lot = left).is_none())
 }

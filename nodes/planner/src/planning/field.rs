@@ -6,16 +6,21 @@ use std::cell::OnceCell;
 
 use super::scene::Scene;
 use super::score::{Class, Stage};
-use crate::map::{NEVER, Node, SOME_PLACES, TICK_US, Ticks, end_time};
+use crate::map::{LEAST_PACE, NEVER, Node, SOME_PLACES, TICK_US, Ticks, end_time};
 
 /// Of landmarks that leave her first stage this much to spare, the nearer is the better.
 const PLENTY: i32 = 25_000 / TICK_US;
+
+/// How much quicker than light from her town a first link may seem.
+const NOISE_US: f32 = 2_000.0;
 
 /// A scene, with any entry or with one.
 pub(super) struct Field<'s, 'a> {
     pub scene: &'s Scene<'a>,
     /// The only relay that may be the entry.
     pub guard: Option<&'a Node>,
+    /// Whether it has the first stages that even light would be too slow for.
+    has_late: bool,
     /// The least that an entry in each place and her link to it add to a round trip.
     pub entries: Vec<Ticks>,
     /// The guard's, with the link to the middle, by the middle's place.
@@ -30,15 +35,19 @@ impl<'s, 'a> Field<'s, 'a> {
         Self::with(scene, None, places.map(|(&link, &delay)| end_time(link, delay)).collect())
     }
 
+    pub fn with_late(scene: &'s Scene<'a>) -> Self {
+        Self { has_late: true, ..Self::new(scene) }
+    }
+
     /// The same field with only one entry.
     pub fn by_guard(&self, guard: &'a Node) -> Self {
         let mut entries = vec![NEVER; self.entries.len()];
-        entries[guard.place] = end_time(self.scene.first[guard.place], guard.delay(self.scene.toward.traffic));
+        entries[guard.place] = end_time(self.scene.first[guard.place], guard.delay(self.scene.setting.traffic));
         Self::with(self.scene, Some(guard), entries)
     }
 
     fn with(scene: &'s Scene<'a>, guard: Option<&'a Node>, entries: Vec<Ticks>) -> Self {
-        Self { scene, guard, entries, guard_to_middle: OnceCell::new(), firsts: Default::default() }
+        Self { scene, guard, has_late: false, entries, guard_to_middle: OnceCell::new(), firsts: Default::default() }
     }
 
     /// Her first stages with so many volunteers, the best first. Three lead to the endpoint, and fewer to a landmark.
@@ -46,12 +55,19 @@ impl<'s, 'a> Field<'s, 'a> {
         self.firsts[volunteers - 1].get_or_init(|| {
             let setting = self.scene.setting;
             let anchors = if volunteers == Class::DIRECT.head { &[setting.endpoint][..] } else { &setting.landmarks };
-            let first =
-                |&to: &&'a Node| self.retimed(setting.first_stage(volunteers, to, setting.bounds.most_first(to)));
+            let first = |&to: &&'a Node| self.first(volunteers, to, setting.bounds.most_first(to));
             let mut firsts = Vec::from_iter(anchors.iter().filter_map(first));
             firsts.sort_by_key(|first| ((first.time - first.limit).max(-PLENTY), first.time));
             firsts
         })
+    }
+
+    /// Her quickest first stage to an anchor. Light rules out most with no pass over the places.
+    pub fn first(&self, volunteers: usize, to: &'a Node, limit: i32) -> Option<Stage<'a>> {
+        let setting = self.scene.setting;
+        let least_us = LEAST_PACE * setting.floors_us()[to.place] - setting.her.doubt_us() - NOISE_US;
+        let is_wanted = self.has_late || least_us <= (limit * TICK_US) as f32;
+        is_wanted.then(|| self.retimed(setting.first_stage(volunteers, to, limit)))?
     }
 
     /// A first stage with the least time that it takes in this field.
@@ -60,7 +76,7 @@ impl<'s, 'a> Field<'s, 'a> {
             1 => self.by_entries(first.to).fold(NEVER, Ticks::min),
             _ => self.by_middles(&first).fold(NEVER, Ticks::min),
         };
-        let key = (self.scene.toward.outlook, first.volunteers, first.to.place);
+        let key = (self.scene.outlook, first.volunteers, first.to.place);
         let least = match self.guard {
             None => *self.scene.first.to_anchors.borrow_mut().entry(key).or_insert_with(work_out),
             Some(_) => work_out(),
@@ -81,13 +97,16 @@ impl<'s, 'a> Field<'s, 'a> {
     /// The same, from that middle on.
     pub fn after_middles(&self, first: &Stage) -> impl Iterator<Item = Ticks> + Clone + use<'_, 's, 'a> {
         let scene = self.scene;
-        let after =
-            if first.volunteers == Class::DIRECT.head { scene.after_middle() } else { scene.row(first.to.place) };
+        let after = if first.volunteers == Class::DIRECT.head {
+            scene.after_middle(first.to)
+        } else {
+            scene.row(first.to.place)
+        };
         after.iter().zip(&scene.setting.supply.least_delays).map(|(&after, &delay)| end_time(after, delay))
     }
 
     fn before_middles(&self) -> &[Ticks] {
         let kept = if self.guard.is_some() { &self.guard_to_middle } else { &*self.scene.first.before_middle };
-        kept.get_or_init(|| self.scene.setting.map.extend(self.scene.toward.outlook, &self.entries, SOME_PLACES))
+        kept.get_or_init(|| self.scene.setting.map.extend(self.scene.outlook, &self.entries, SOME_PLACES))
     }
 }

@@ -5,14 +5,13 @@ use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use alibi_proof::{Country, Policy};
-use alibi_protocol::advice::{Cause, Chance, Forecast, Goal, Purpose, Request};
+use alibi_protocol::advice::{Cause, Chance, Forecast, Goal, MOST_HOPS, Purpose, Request};
 use rand::Rng;
 
 use super::Planning;
-use super::bounds::disc;
 use super::reach::Reached;
 use super::scene::{Predicted, Scene};
-use super::score::{Class, FAIR_SLACK, LEAST_SLACK, SAFE_SLACK};
+use super::score::{FAIR_SLACK, LEAST_SLACK};
 use super::search::Search;
 use super::setting::{First, Setting};
 use super::whereabouts::Whereabouts;
@@ -25,8 +24,6 @@ pub(super) struct Forecaster<'a> {
     request: &'a Request,
     her: Whereabouts,
     first: OnceCell<First>,
-    /// Whether her first links are taken as they should turn out, and not as they surely will.
-    hopes: bool,
 }
 
 /// What a circuit has to spare, in ticks.
@@ -38,11 +35,7 @@ pub(super) struct Spare {
 
 impl<'a> Forecaster<'a> {
     pub fn new(planning: &'a Planning, map: &'a Map, request: &'a Request, her: Whereabouts) -> Self {
-        Self { planning, map, request, her, first: OnceCell::new(), hopes: true }
-    }
-
-    pub fn without_hope(self) -> Self {
-        Self { hopes: false, ..self }
+        Self { planning, map, request, her, first: OnceCell::new() }
     }
 
     /// One instance of each bureau that is in service, the nearest first.
@@ -63,8 +56,7 @@ impl<'a> Forecaster<'a> {
     }
 
     fn scene<'s>(&self, setting: &'s Setting<'s>) -> Scene<'s> {
-        let first = || if self.hopes { likely_links(setting) } else { setting.first_links(Outlook::Sure) };
-        Scene::from(setting, Outlook::Sure, self.first.get_or_init(first).clone())
+        Scene::from(setting, Outlook::Sure, self.first.get_or_init(|| likely_links(setting)).clone())
     }
 
     /// Looks at the search for one bureau.
@@ -80,25 +72,9 @@ impl<'a> Forecaster<'a> {
         let Some(Ok(setting)) = bureaus.first().map(|first| self.setting(first)) else { return false };
         let scene = self.scene(&setting);
         let mut reached = Reached::new(&scene);
-        let mut promise = |bureau: &'a Node| {
-            let by_landmarks = reached.by_landmarks(bureau);
-            let may_go_straight = reached.may_go_straight_to(bureau);
-            match by_landmarks {
-                None if !may_go_straight => None,
-                // The search forwards knows nothing of the last stage's limit, or of the rarer kinds of circuit.
-                _ if self.map.is_sparse() => self.toward(bureau, |it| it.promise()).ok(),
-                None if setting.is_twice() => None,
-                _ if setting.is_twice() => self.toward(bureau, |it| it.twice_promise()).ok().min(by_landmarks),
-                _ if may_go_straight && by_landmarks < Some(SAFE_SLACK) => {
-                    self.toward(bureau, |it| it.promise_of(Class::DIRECT)).ok().max(by_landmarks)
-                }
-                _ => by_landmarks,
-            }
-        };
-        let is_open = |bureau: &Node| bureau.entry.is_steady() && !setting.bounds.forbids(disc(bureau));
         bureaus
             .iter()
-            .any(|&it| promise(it).is_some_and(|slack| slack >= LEAST_SLACK && is_open(it) && is_enough(it, slack)))
+            .any(|&it| reached.promise(it, MOST_HOPS, LEAST_SLACK - 1).is_some_and(|slack| is_enough(it, slack)))
     }
 
     /// Whether the least times promise a circuit to any of these.

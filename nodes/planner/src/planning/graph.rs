@@ -87,28 +87,40 @@ impl<'a> Graph<'a> {
             if !self.setting.is_twice() {
                 return vec![tails(None)];
             }
-            let mut lasts = Vec::new();
-            for &from in &self.setting.landmarks {
-                let [straight, bridged] =
-                    [0, 1].map(|volunteers| self.edge(from, volunteers, self.setting.endpoint, self.least_slack()));
-                let bridged = bridged.filter(|bridged| straight.is_none_or(|straight| bridged.time < straight.time));
-                lasts.extend(straight.into_iter().chain(bridged).map(|stage| (from, stage)));
-            }
-            lasts.sort_by_key(|(_, stage)| stage.time);
-            lasts.into_iter().take(MOST_LAST_STAGES).map(Some).map(tails).collect()
+            self.last_stages(self.setting.endpoint, MOST_LAST_STAGES).into_iter().map(Some).map(tails).collect()
         })
+    }
+
+    /// The quickest few stages that end at an endpoint, each with the landmark at which it begins.
+    pub fn last_stages(&self, endpoint: &'a Node, most: usize) -> Vec<(&'a Node, Stage<'a>)> {
+        let mut lasts = Vec::<(&Node, Stage)>::with_capacity(most + 1);
+        for &from in self.setting.landmarks.iter() {
+            let to_beat = lasts.get(most - 1).map_or(i32::MAX, |(_, stage)| stage.time);
+            if i32::from(self.setting.map.sites.least_ticks(from.site, endpoint.site)) > to_beat {
+                continue;
+            }
+            let [straight, bridged] =
+                [0, 1].map(|volunteers| self.edge(from, volunteers, endpoint, self.least_slack()));
+            let bridged = bridged.filter(|bridged| straight.is_none_or(|straight| bridged.time < straight.time));
+            for stage in straight.into_iter().chain(bridged) {
+                lasts.insert(lasts.partition_point(|(_, other)| other.time <= stage.time), (from, stage));
+                lasts.truncate(most);
+            }
+        }
+        lasts
     }
 
     /// The landmarks that do better with so many relays after them than with fewer.
     pub fn layer<'t>(&self, tails: &'t Tails<'a>, relays: usize) -> &'t [Reach<'a>] {
         tails.layers[relays].get_or_init(|| {
             let fewer = (0..relays).flat_map(|fewer| self.layer(tails, fewer));
-            let known: HashMap<RelayId, i32> = fewer.map(|reach| (reach.anchor.id(), reach.slack)).collect();
-            let reach = |&anchor: &&'a Node| {
-                let beats = known.get(&anchor.id()).copied().unwrap_or(self.least_slack() - 1);
+            let mut known = vec![self.least_slack() - 1; self.setting.landmarks.len()];
+            let number = |anchor: &Node| self.setting.landmarks.partition_point(|other| other.id() < anchor.id());
+            fewer.for_each(|reach| known[number(reach.anchor)] = reach.slack);
+            let reach = |(&anchor, beats): (&&'a Node, i32)| {
                 self.widest(tails, Reach { anchor, beats, slack: *self.slacks.end() }, relays, None)
             };
-            self.setting.landmarks.iter().filter_map(reach).collect()
+            self.setting.landmarks.iter().zip(known).filter_map(reach).collect()
         })
     }
 
@@ -159,6 +171,7 @@ impl<'a> Graph<'a> {
     }
 
     /// The quickest stage between two anchors with so many volunteers, if it has this weighed slack.
+    #[inline]
     pub fn edge(&self, from: &Node, volunteers: usize, to: &'a Node, slack: i32) -> Option<Stage<'a>> {
         let Setting { map, traffic, ref bounds, .. } = *self.setting;
         let links = match volunteers {
@@ -214,8 +227,10 @@ impl<'a> Fork<'a> {
 pub(super) fn has_a_way(setting: &Setting) -> bool {
     let Setting { her, bounds, .. } = setting;
     let starts = |to: &&Node| i32::from(her.spot.least_ticks(&to.spot)) < bounds.stage(None, to);
-    let joins = |from: &Node, to: &Node| bounds.allowing(from, to, from.spot.least_ticks(&to.spot).into()).is_some();
-    let (mut reached, mut others) = (vec![setting.endpoint], setting.landmarks.clone());
+    let joins = |from: &Node, to: &Node| {
+        bounds.allowing(from, to, setting.map.sites.least_ticks(from.site, to.site).into()).is_some()
+    };
+    let (mut reached, mut others) = (vec![setting.endpoint], setting.landmarks.to_vec());
     for _ in 0..MOST_HOPS {
         if reached.iter().any(starts) {
             return true;

@@ -4,6 +4,7 @@
 //! depends on volunteers is a few passes over the places, cheap enough to do afresh for every request. So no
 //! plan is ever stale, and each client gets a draw of its own.
 
+mod anywhere;
 mod bounds;
 mod bureaus;
 mod diagnosis;
@@ -25,7 +26,7 @@ use alibi_base::{Hash, InUse, Peer};
 use alibi_proof::Reason;
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use rand::CryptoRng;
+use rand::{CryptoRng, Rng};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
@@ -71,8 +72,8 @@ impl Default for Settings {
 pub struct Planning {
     pub settings: Settings,
     geometry: Geometry,
-    /// By the request, and the period in which it came.
-    refusals: InUse<(Hash, u32), (Cause, Whereabouts)>,
+    /// By the request, each with when it came.
+    refusals: InUse<Hash, (u32, Cause, Whereabouts)>,
     bureaus: InUse<(Hash, u32), Vec<String>>,
     /// The present second, and the refusals in it that named other bureaus only as advice.
     advised: Mutex<(u32, u32)>,
@@ -97,27 +98,32 @@ impl Planning {
         if !request.is_within_limits() {
             return Answer::Refused(Cause::BadPolicy(Reason::PastLimits).into());
         }
-        let key = refusal_key(map, request);
-        let (refused, her) = self.refusals.get(&key).unzip();
+        let key = refusal_key(request);
+        let (refused, her) = self.refused(map, &key).unzip();
         let her = her.unwrap_or_else(|| Whereabouts::new(map, request));
         if let Purpose::Forecast(_) = request.purpose {
             return Answer::Forecast(Forecaster::new(self, map, request, her).forecast(random));
         }
+        let is_new = refused.is_none();
         let cause = match refused.map_or_else(|| self.advise(map, request, her, random), Err) {
             Ok(answer) => return answer,
             Err(cause) => cause,
         };
-        let is_slow =
-            matches!(cause, Cause::TooSlow { .. } | Cause::NoLandmarkNearClient | Cause::NoLandmarkNearEndpoint);
-        if is_slow && !map.is_sparse() {
-            self.refusals.insert(key, (cause.clone(), her));
+        let is_slow = matches!(
+            cause,
+            Cause::TooSlow { .. } | Cause::NoWayAround | Cause::NoLandmarkNearClient | Cause::NoLandmarkNearEndpoint
+        );
+        if is_new && is_slow && !map.is_sparse() {
+            self.refusals.insert(key, (map.now_s(), cause.clone(), her));
         }
         let elsewhere = !matches!(cause, Cause::BadPolicy(_) | Cause::ClientInside(_) | Cause::TownInside(_))
             && her.basis != Basis::Nothing;
         let is_examined = request.purpose == Purpose::Examine;
         let advises = elsewhere && (is_examined || !request.any_bureau && self.has_time_to_advise(map.now_s()));
         let mut refusal = Refusal::from(cause);
-        if advises || elsewhere && request.any_bureau {
+        // Among few relays a gamble may still work elsewhere. Otherwise every bureau has been weighed for her.
+        let is_weighed = request.may_redirect && !map.is_sparse();
+        if !is_weighed && (advises || elsewhere && request.any_bureau) {
             refusal.bureaus = self.other_bureaus(map, request, her, random);
         }
         let is_told = advises || elsewhere && refusal.bureaus.is_empty() && self.has_time_to_advise(map.now_s());
@@ -131,7 +137,12 @@ impl Planning {
 
     /// Where a client is whom it has just refused.
     fn whereabouts(&self, map: &Map, request: &Request) -> Whereabouts {
-        self.refusals.get(&refusal_key(map, request)).map_or_else(|| Whereabouts::new(map, request), |(_, her)| her)
+        self.refused(map, &refusal_key(request)).map_or_else(|| Whereabouts::new(map, request), |(_, her)| her)
+    }
+
+    fn refused(&self, map: &Map, key: &Hash) -> Option<(Cause, Whereabouts)> {
+        let (at_s, cause, her) = self.refusals.get(key)?;
+        (at_s..at_s + REFUSAL_KEPT_S).contains(&map.now_s()).then_some((cause, her))
     }
 
     /// How often it has searched the borders for a stage's limit, which is the costly part of planning.
@@ -158,32 +169,30 @@ impl Planning {
         let setting =
             &Setting::new(self, Traffic::Present, map, request, her, endpoint.ok_or(Cause::UnknownEndpoint)?)?;
         let ask_for = |scouts: Vec<Peer>| (!scouts.is_empty()).then_some(Answer::Scout(scouts));
-        let rather = |random: &mut _| {
-            let is_worth_it = request.may_redirect && her.is_her_town() && !map.is_sparse();
-            is_worth_it.then(|| self.safe_bureaus(map, request, her, random)).filter(|it| !it.is_empty())
-        };
+        let sure = Scene::new(setting, Outlook::Sure);
+        if let Some(answer) = request.may_redirect.then(|| anywhere::advise(&sure, random)).flatten() {
+            return Ok(answer);
+        }
+        let may_scout = request.may_scout && !request.may_redirect;
         if let Some(cause) = setting.hopeless() {
-            if let Some(bureaus) = rather(random) {
-                return Ok(Answer::Rather(bureaus));
-            }
             // Which other bureau would do depends on where she is.
-            return (request.may_scout && request.any_bureau)
+            return (may_scout && request.any_bureau)
                 .then(|| scouting::finders(setting))
                 .and_then(ask_for)
                 .ok_or(cause);
         }
-        let sure = Scene::new(setting, Outlook::Sure);
         let search = Search::new(&sure);
+        if request.may_redirect && !map.is_sparse() {
+            return Err(self.cause(&search, random));
+        }
         let routes = search.routes(LEAST_SLACK, random);
         let best = routes.iter().map(|route| route.weighed_slack).max();
-        if let Some(bureaus) = best.is_none().then(|| rather(random)).flatten() {
-            return Ok(Answer::Rather(bureaus));
-        }
-        if let Some(answer) = request.may_scout.then(|| scouting::scouts(&sure, best)).and_then(ask_for) {
+        let scouts = || scouting::scouts(&sure, best, |lucky, slack| Search::new(lucky).firsts(slack));
+        if let Some(answer) = may_scout.then(scouts).and_then(ask_for) {
             return Ok(answer);
         }
         if !routes.is_empty() {
-            return Ok(Answer::Plan(assemble(&sure, &lengthening::lengthen(&sure, routes, random))));
+            return Ok(Answer::Plan(plan(&sure, routes, random)));
         }
         if !map.is_sparse() {
             return Err(self.cause(&search, random));
@@ -194,8 +203,12 @@ impl Planning {
     }
 }
 
-fn refusal_key(map: &Map, request: &Request) -> (Hash, u32) {
-    (Hash::of("alibi plan request", &Request { can_wait: false, ..request.clone() }), map.now_s() / REFUSAL_KEPT_S)
+fn refusal_key(request: &Request) -> Hash {
+    Hash::of("alibi plan request", &Request { can_wait: false, sample: Vec::new(), ..request.clone() })
+}
+
+fn plan<'a>(scene: &Scene<'a>, routes: Vec<Predicted<'a>>, random: &mut impl Rng) -> Plan {
+    assemble(scene, &lengthening::lengthen(scene, routes, random))
 }
 
 /// The routes that were drawn, and then others through the same relays, so that one dead relay spoils few of them.

@@ -1,22 +1,19 @@
 //! A request under one outlook, and the prediction for any circuit.
 
-use std::cell::OnceCell;
 use std::rc::Rc;
-use std::sync::Arc;
 
 use super::graph::Graph;
 use super::score::{LEAST_SLACK, ROOMY_SLACK, Stage};
 use super::setting::{First, Setting};
-use crate::map::{Node, Outlook, Ticks, Toward};
+use crate::map::{Node, Outlook, Ticks};
 use alibi_protocol::advice::{Hops, RelayId, may_share_circuit};
 
 /// Times are in ticks.
 pub(super) struct Scene<'a> {
     pub setting: &'a Setting<'a>,
-    pub toward: Toward,
+    pub outlook: Outlook,
     pub first: First,
     pub graph: Rc<Graph<'a>>,
-    after_middle: OnceCell<Arc<[Ticks]>>,
 }
 
 #[derive(Debug, Clone)]
@@ -37,28 +34,27 @@ impl<'a> Scene<'a> {
     }
 
     pub fn from(setting: &'a Setting<'a>, outlook: Outlook, first: First) -> Self {
-        let endpoint = setting.endpoint.place;
-        let toward = Toward { endpoint, traffic: setting.traffic, outlook };
         let graph = Rc::new(Graph::new(setting, outlook, LEAST_SLACK..=ROOMY_SLACK));
-        Self { setting, toward, first, graph, after_middle: OnceCell::new() }
+        Self { setting, outlook, first, graph }
     }
 
     /// The same scene, were the client's links these.
     pub fn with_first(&self, first: First) -> Self {
-        Self { first, graph: self.graph.clone(), after_middle: self.after_middle.clone(), ..*self }
+        Self { first, graph: self.graph.clone(), ..*self }
     }
 
-    pub fn after_middle(&self) -> &[Ticks] {
-        self.after_middle.get_or_init(|| self.setting.map.after_middle(self.toward))
+    /// The least time from each place to an endpoint, by way of a volunteer as the exit.
+    pub fn after_middle(&self, endpoint: &Node) -> &'a [Ticks] {
+        self.setting.map.after_middle(endpoint, self.setting.traffic, self.outlook)
     }
 
     pub fn row(&self, place: usize) -> &'a [Ticks] {
-        self.setting.map.places.row(place, self.toward.outlook)
+        self.setting.map.places.row(place, self.outlook)
     }
 
     /// For each place, the least time between two nodes by way of a volunteer there.
     pub fn between(&self, ends: [&Node; 2]) -> impl Iterator<Item = Ticks> + Clone + use<'a> {
-        self.setting.map.between(ends, self.toward.traffic, self.toward.outlook)
+        self.setting.map.between(ends, self.setting.traffic, self.outlook)
     }
 
     /// The one rule for which circuits are worth offering. Searching and drawing only find them quickly.

@@ -120,33 +120,43 @@ impl Deviations {
 
     /// Over so many links, of which `own` are her own connection.
     pub fn over(self, links: usize, own: usize) -> Jitter {
-        Jitter((links as f32 * self.link_us.powi(2) + own as f32 * self.own_us.powi(2)).sqrt() / USUAL_JITTER_US)
+        let ratio = (links as f32 * self.link_us.powi(2) + own as f32 * self.own_us.powi(2)).sqrt() / USUAL_JITTER_US;
+        Jitter { ratio, safe: rounded_up(SAFE_SLACK as f32 * ratio) }
     }
 }
 
 /// The jitter of a stage, beside the usual. Slack past [`SAFE_SLACK`] is for stalls, which are alike
 /// everywhere, so that part is not weighed. Nor is a time by which a stage is late.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Jitter(f32);
+pub(super) struct Jitter {
+    ratio: f32,
+    /// The slack that weighs [`SAFE_SLACK`].
+    safe: i32,
+}
+
+/// Without the call to the C library that `ceil` makes on older processors.
+fn rounded_up(number: f32) -> i32 {
+    number as i32 + i32::from((number as i32 as f32) < number)
+}
 
 impl Jitter {
     /// What `echo` takes from a first stage, which it times twice a round trip, with her turnaround in it.
     pub fn echo_cost(self) -> i32 {
-        ticks(TURNAROUND_US + WORSE_OF_TWO * self.0 * USUAL_JITTER_US).into()
+        ticks(TURNAROUND_US + WORSE_OF_TWO * self.ratio * USUAL_JITTER_US).into()
     }
 
     pub fn weigh(self, slack: i32) -> i32 {
-        let safe = self.needs(SAFE_SLACK);
+        let Self { ratio, safe } = self;
         match slack {
             ..0 => slack,
-            _ if slack < safe => (slack as f32 / self.0) as i32,
+            _ if slack < safe => (slack as f32 / ratio) as i32,
             _ => SAFE_SLACK + slack - safe,
         }
     }
 
     /// The least slack that weighs this much.
     pub fn needs(self, weighed: i32) -> i32 {
-        (weighed.min(SAFE_SLACK) as f32 * self.0).ceil() as i32 + (weighed - SAFE_SLACK).max(0)
+        rounded_up(weighed.min(SAFE_SLACK) as f32 * self.ratio) + (weighed - SAFE_SLACK).max(0)
     }
 }
 

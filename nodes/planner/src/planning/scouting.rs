@@ -8,13 +8,13 @@ use alibi_protocol::advice::{GOOD_US, Request};
 use super::bounds::capped;
 use super::field::Field;
 use super::scene::Scene;
-use super::score::SAFE_SLACK;
-use super::search::{Search, Start};
+use super::score::{SAFE_SLACK, Stage};
 use super::setting::{First, Setting};
 use super::whereabouts::{Basis, fixes};
 use crate::map::{MANY_PLACES, NEVER, Node, Outlook, Spot, TICK_US, Ticks};
 
 const MOST_SCOUTS: usize = 16;
+const FIRST_SORTED: usize = 32;
 /// She pings for a fast link until she has pinged so many in all.
 const MOST_PINGED: usize = 48;
 /// About so many go to finding her without her town, and do not count.
@@ -36,8 +36,13 @@ const WORTH_SCOUTING: i32 = 300 / TICK_US;
 /// Even a link that a surveyor has timed may be this far from what the client would find.
 const LEAST_DOUBT: i32 = 400 / TICK_US;
 
+/// Her first stages in a scene from which circuits with some weighed slack go on.
+pub(super) trait Firsts<'a>: Fn(&Scene<'a>, i32) -> Vec<Stage<'a>> {}
+
+impl<'a, F: Fn(&Scene<'a>, i32) -> Vec<Stage<'a>>> Firsts<'a> for F {}
+
 /// Whom she should ping before she makes do with the best weighed slack so far, or is refused.
-pub(super) fn scouts(sure: &Scene, best: Option<i32>) -> Vec<Peer> {
+pub(super) fn scouts<'a>(sure: &Scene<'a>, best: Option<i32>, firsts: impl Firsts<'a>) -> Vec<Peer> {
     let (setting, slack) = (sure.setting, best.unwrap_or(0) + WORTH_SCOUTING);
     let by_town = setting.her.is_her_town();
     let pinged = setting.request.pings.len().saturating_sub(if by_town { 0 } else { SPENT_FINDING });
@@ -52,12 +57,12 @@ pub(super) fn scouts(sure: &Scene, best: Option<i32>) -> Vec<Peer> {
         return scouts.chosen;
     }
     if scouts.chosen.is_empty() && pinged < MOST_PINGED {
-        scouts.try_luck(promising(sure, setting.first_links(Outlook::Lucky), slack), MOST_SCOUTS);
+        scouts.try_luck(promising(sure, setting.first_links(Outlook::Lucky), slack, &firsts), MOST_SCOUTS);
     }
     // Her routes may be faster than any that a surveyor has, and her town may be wrong. No refusal rests on either guess.
     if scouts.chosen.is_empty() && best.is_none() {
         if pinged < LONG_SHOTS.1 {
-            scouts.try_luck(promising(sure, setting.straight_links(), 0), LONG_SHOTS.0);
+            scouts.try_luck(promising(sure, setting.straight_links(), 0, &firsts), LONG_SHOTS.0);
         }
         scouts.find_her();
     }
@@ -92,7 +97,7 @@ impl<'a> Scouts<'a> {
     fn take(&mut self, place: usize, nearness: u32) {
         let (setting, spot) = (self.setting, self.setting.map.places.all()[place].spot);
         let is_apart = |other: &Spot| other.area != spot.area && other.nearness(&spot) > nearness;
-        if self.chosen.len() >= MOST_SCOUTS || !self.covered.iter().all(is_apart) {
+        if self.chosen.len() >= MOST_SCOUTS || !self.covered.iter().rev().all(is_apart) {
             return;
         }
         let offers = setting.offers(0, place).filter_map(|offer| setting.map.node(offer.relay));
@@ -108,60 +113,81 @@ impl<'a> Scouts<'a> {
 
     fn try_luck(&mut self, places: Vec<usize>, most: usize) {
         for place in places {
-            if self.chosen.len() < most {
-                let spot = &self.setting.map.places.all()[place].spot;
-                self.take(place, Spot::nearness_at(SAME_ROUTE * self.setting.her.spot.floor_us(spot)));
+            if self.chosen.len() >= most {
+                break;
             }
+            self.take(place, Spot::nearness_at(SAME_ROUTE * self.setting.floors_us()[place]));
         }
     }
 
     /// The first few of these places that have a volunteer for her, each in an area of its own.
-    fn nearest(&self, places: &[usize]) -> Vec<usize> {
+    fn nearest(&self, places: impl Iterator<Item = usize>) -> Vec<usize> {
         let mut afresh = Self { setting: self.setting, covered: Vec::new(), chosen: Vec::new(), sample: Vec::new() };
         let is_taken = |&place: &usize| {
             let before = afresh.chosen.len();
             afresh.take(place, 0);
             afresh.chosen.len() > before
         };
-        places.iter().copied().filter(is_taken).take(NEAREST).collect()
+        places.filter(is_taken).take(NEAREST).collect()
     }
 
     /// Checks her town by the relays nearest to it. Failing that, it lays a mesh over all the places that her pings allow,
     /// which grows finer as her fastest ping falls.
     fn find_her(&mut self) {
-        let Setting { map, request, her, .. } = *self.setting;
+        let setting @ &Setting { map, request, her, .. } = self.setting;
         if her.basis == Basis::Shown || request.pings.len() >= Request::MOST_PINGS {
             return;
         }
         let (all, fixes) = (map.places.all(), fixes(map, request));
-        let mut places = Vec::from_iter((0..all.len()).filter(|&place| self.setting.least_delays(0)[place] < NEVER));
-        places.sort_by_cached_key(|&place| her.spot.nearness(&all[place].spot));
+        let places =
+            setting.least_delays(0).iter().zip(setting.floors_us()).zip(0..).filter(|((delay, _), _)| **delay < NEVER);
+        let places = places.map(|((_, floor_us), place)| (floor_us.to_bits(), place));
         let mesh_us =
             fixes.first().map_or(WIDEST_MESH_US, |fix| MESH_SHARE * fix.rtt_us).clamp(FINEST_MESH_US, WIDEST_MESH_US);
         if her.basis != Basis::Nothing {
             let apart_us = if her.is_her_town() { 0.0 } else { SAME_ROUTE * mesh_us };
-            self.nearest(&places).into_iter().for_each(|place| self.take(place, Spot::nearness_at(apart_us)));
+            self.nearest(in_order(places.clone()))
+                .into_iter()
+                .for_each(|place| self.take(place, Spot::nearness_at(apart_us)));
         }
         if her.is_her_town() && !self.chosen.is_empty() && request.pings.len() < NEAREST {
             return;
         }
         let mesh = Spot::nearness_at(mesh_us);
-        for place in places.into_iter().filter(|&place| fixes.iter().all(|fix| fix.allows(&all[place].spot))) {
+        let allowed = places.filter(|&(_, place)| fixes.iter().all(|fix| fix.allows(&all[place as usize].spot)));
+        for place in in_order(allowed) {
+            if self.chosen.len() == MOST_SCOUTS {
+                break;
+            }
             self.take(place, mesh);
         }
     }
 }
 
+/// The nearest first. Few are taken, so they are not all sorted.
+fn in_order(places: impl Iterator<Item = (u32, u32)>) -> impl Iterator<Item = usize> {
+    let mut places =
+        Vec::from_iter(places.map(|(nearness, place)| u64::from(nearness) << u32::BITS | u64::from(place)));
+    let mut sorted = 0;
+    (0..places.len()).map(move |next| {
+        if next == sorted {
+            sorted = places.len().min(FIRST_SORTED.max(4 * sorted));
+            places[next..].select_nth_unstable(sorted - 1 - next);
+            places[next..sorted].sort_unstable();
+        }
+        places[next] as u32 as usize
+    })
+}
+
 /// The places from which these lucky first links would leave this weighed slack. Those that could do without the greater
 /// share of their luck come first.
-fn promising(sure: &Scene, lucky: First, slack: i32) -> Vec<usize> {
+fn promising<'a>(sure: &Scene<'a>, lucky: First, slack: i32, firsts: &impl Firsts<'a>) -> Vec<usize> {
     let lucky = sure.with_first(lucky);
-    let search = Search::new(&lucky);
-    let starts = Vec::from_iter(sure.setting.likely_classes().flat_map(|class| search.fitting(class, slack)));
-    if starts.is_empty() {
+    let firsts = firsts(&lucky, slack);
+    if firsts.is_empty() {
         return Vec::new();
     }
-    let (rooms, margin) = (rooms(&search.field, &starts, slack), (GOOD_US / TICK_US - slack).max(0));
+    let (rooms, margin) = (rooms(&Field::new(&lucky), &firsts, slack), (GOOD_US / TICK_US - slack).max(0));
     let odds = |place: usize| {
         let doubt = i32::from(sure.first[place]) - i32::from(lucky.first[place]);
         (rooms[place] - margin) as f32 / doubt.max(LEAST_DOUBT) as f32
@@ -171,12 +197,12 @@ fn promising(sure: &Scene, lucky: First, slack: i32) -> Vec<usize> {
     places.into_iter().map(|(_, place)| place).collect()
 }
 
-/// How much slower the first link to each place could be, in one of these starts.
-fn rooms(field: &Field, starts: &[Start], slack: i32) -> Vec<i32> {
+/// How much slower the first link to each place could be, in one of these first stages.
+fn rooms(field: &Field, firsts: &[Stage], slack: i32) -> Vec<i32> {
     let scene = field.scene;
     // By the second relay's place: what the first stage takes from there on, less all that it may take.
     let mut onward = vec![NEVER; scene.first.len()];
-    for Start { first, .. } in starts {
+    for first in firsts {
         let most = capped(first.time + first.spare(slack) - scene.setting.delay(first.to));
         if first.volunteers == 1 {
             onward[first.to.place] = onward[first.to.place].min(-most);
@@ -186,7 +212,7 @@ fn rooms(field: &Field, starts: &[Start], slack: i32) -> Vec<i32> {
             onward.iter_mut().zip(fitting).for_each(|(least, time): (&mut Ticks, _)| *least = time.min(*least));
         }
     }
-    let after_entry = scene.setting.map.extend(scene.toward.outlook, &onward, MANY_PLACES);
+    let after_entry = scene.setting.map.extend(scene.outlook, &onward, MANY_PLACES);
     let room = |(&entry, after): (&Ticks, Ticks)| if entry < NEVER { -i32::from(entry) - i32::from(after) } else { -1 };
     field.entries.iter().zip(after_entry).map(room).collect()
 }

@@ -10,9 +10,7 @@ use super::draw::{Course, Draw};
 use super::field::Field;
 use super::graph::{Graph, Reach};
 use super::scene::{Predicted, Scene};
-use super::score::{
-    Class, GOOD_SLACK, GRADES, Grade, LEAST_LONG_SLACK, LEAST_SLACK, MOST_SLACK, ROOMY_SLACK, SAFE_SLACK, Stage,
-};
+use super::score::{Class, GOOD_SLACK, GRADES, Grade, LEAST_LONG_SLACK, MOST_SLACK, ROOMY_SLACK, SAFE_SLACK, Stage};
 use crate::map::{NEVER, Node};
 
 const WANTED_ROUTES: usize = 5;
@@ -25,7 +23,6 @@ const MOST_LANDMARKS: usize = 12;
 /// Under never-twice each pair of a first landmark and a last takes a search of every country, so only so many of each
 /// are weighed.
 const MOST_TWICE: (usize, usize) = (8, 3);
-const ESTIMATED_TWICE: (usize, usize) = (3, 2);
 
 /// The starts of a scene, each class worked out when first wanted.
 pub(super) struct Search<'s, 'a> {
@@ -36,8 +33,8 @@ pub(super) struct Search<'s, 'a> {
 
 /// A first stage from which circuits of some class go on.
 #[derive(Clone, Copy)]
-pub(super) struct Start<'a> {
-    pub first: Stage<'a>,
+struct Start<'a> {
+    first: Stage<'a>,
     /// Which of the graph's tails they take, and the most that never-twice then allows their last stage.
     tails: usize,
     most_last: i32,
@@ -100,10 +97,15 @@ impl<'s, 'a> Search<'s, 'a> {
     }
 
     /// The starts of a class that could have this weighed slack, each in the way that allows her first stage the most.
-    pub fn fitting(&self, class: Class, slack: i32) -> Vec<Start<'a>> {
+    fn fitting(&self, class: Class, slack: i32) -> Vec<Start<'a>> {
         let mut starts = Vec::from_iter(self.starts(class).iter().copied().filter(|start| start.reach.is_for(slack)));
         starts.dedup_by_key(|start| (start.first.to.id(), start.tails));
         starts
+    }
+
+    /// Her first stages from which circuits with this weighed slack go on.
+    pub fn firsts(&self, slack: i32) -> Vec<Stage<'a>> {
+        self.scene.setting.likely_classes().flat_map(|class| self.fitting(class, slack)).map(|it| it.first).collect()
     }
 
     /// What a grade's circuits are drawn from.
@@ -127,30 +129,19 @@ impl<'s, 'a> Search<'s, 'a> {
         most_up_to_safe(self.scene.setting.likely_classes().map(|class| self.promise_of(class)))
     }
 
-    /// The same under never-twice, going by her best few first stages and the quickest few last. It takes the way between
-    /// them for granted, which [`Self::promise`] spends most of its time on.
-    pub fn twice_promise(&self) -> i32 {
-        let Scene { setting, graph, .. } = self.scene;
-        let firsts = self.field.firsts(1).iter().filter(|first| first.weighed_slack() >= LEAST_SLACK);
-        let ways = firsts.take(ESTIMATED_TWICE.0).flat_map(|&first| {
-            let lasts = graph.tails().iter().filter_map(|tails| tails.last).take(ESTIMATED_TWICE.1);
-            lasts.flat_map(move |(landmark, last)| setting.ways(first, landmark, last))
-        });
-        most_up_to_safe(ways.map(|[first, last]| first.weighed_slack().min(last.weighed_slack())))
-    }
-
-    pub fn promise_of(&self, class: Class) -> i32 {
+    fn promise_of(&self, class: Class) -> i32 {
         most_up_to_safe(self.sound_starts(class).map(|start| start.reach.slack))
     }
 
     /// By how much the circuit that comes nearest misses its limits.
     pub fn shortfall(&self) -> Option<i32> {
-        let Scene { setting, toward, .. } = *self.scene;
-        let most = self.field.firsts(1).iter().map(Stage::weighed_slack).max().unwrap_or(0).min(LEAST_LONG_SLACK);
-        let graph_over = |slack: i32| Graph::new(setting, toward.outlook, slack + 1..=most.max(slack + 1));
+        let Scene { setting, outlook, .. } = *self.scene;
+        let late = Self { field: Field::with_late(self.scene), ..Self::new(self.scene) };
+        let most = late.field.firsts(1).iter().map(Stage::weighed_slack).max().unwrap_or(0).min(LEAST_LONG_SLACK);
+        let graph_over = |slack: i32| Graph::new(setting, outlook, slack + 1..=most.max(slack + 1));
         let (mut best, mut graph) = (None, graph_over(-i32::from(NEVER)));
         for class in setting.likely_classes() {
-            let slack = self
+            let slack = late
                 .starts_in(&graph, class, graph.least_slack())
                 .map(|start| start.reach.slack - class.slacks().start())
                 .max();
@@ -198,7 +189,7 @@ impl<'s, 'a> Search<'s, 'a> {
 }
 
 /// It takes no more of them once it has [`SAFE_SLACK`].
-fn most_up_to_safe(mut slacks: impl Iterator<Item = i32>) -> i32 {
+pub(super) fn most_up_to_safe(mut slacks: impl Iterator<Item = i32>) -> i32 {
     slacks.try_fold(i32::MIN, |most, slack| (slack < SAFE_SLACK).then_some(most.max(slack))).unwrap_or(SAFE_SLACK)
 }
 
@@ -218,7 +209,7 @@ fn draw<'a>(
     if courses.is_empty() {
         return;
     }
-    let traffic = field.scene.toward.traffic;
+    let traffic = field.scene.setting.traffic;
     // With room to spare, a plan's circuits share no operator. With less, few relays may fit at all.
     let mut add = |field: &Field<'_, 'a>, courses: &[Course<'a>], routes: &mut Vec<Predicted<'a>>| {
         let sharing: &[bool] = if grade.slack > ROOMY_SLACK { &[false] } else { &[false, true] };

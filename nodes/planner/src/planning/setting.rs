@@ -10,7 +10,7 @@ use super::Planning;
 use super::bounds::{Bounds, disc};
 use super::score::{Class, Deviations, Stage};
 use super::whereabouts::Whereabouts;
-use crate::map::{Area, LEAST_PACE, Map, NEVER, Node, Offer, Outlook, Spot, Supply, Ticks, Traffic, ticks};
+use crate::map::{Area, LEAST_PACE, Map, NEVER, Node, Offer, Outlook, Supply, Ticks, Traffic, Ways, ticks};
 
 /// A ping is the least of a few, and the mean is this much more.
 const PING_JITTER_US: f32 = 125.0;
@@ -31,11 +31,11 @@ pub(super) struct Setting<'a> {
     pub endpoint: &'a Node,
     pub bounds: Bounds<'a>,
     pub supply: &'a Supply,
-    /// Those that can take a circuit. One in a forbidden region ends no stage that could prove.
-    pub landmarks: Vec<&'a Node>,
+    /// Those that can take a circuit, in order of their ids. One in a forbidden region ends no stage that could prove.
+    pub landmarks: Rc<[&'a Node]>,
     pub deviations: Deviations,
-    client_links_us: OnceCell<Vec<[f32; 3]>>,
-    least_ipv6_delays: OnceCell<Vec<Ticks>>,
+    her_ways: Rc<OnceCell<Ways>>,
+    least_ipv6_delays: Rc<OnceCell<Vec<Ticks>>>,
 }
 
 /// The RTT from the client to each place. Clones share what follows from it, which is the same for every endpoint.
@@ -81,7 +81,7 @@ impl<'a> Setting<'a> {
         };
         let landmarks = map.landmarks().filter(|_| planning.settings.landmarks).filter(usable).collect();
         let deviations = Deviations::new(map.links.spread.deviation_us, request.jitter_us);
-        let (supply, (client_links_us, least_ipv6_delays)) = (map.supply(traffic), Default::default());
+        let (supply, (her_ways, least_ipv6_delays)) = (map.supply(traffic), Default::default());
         Ok(Self {
             map,
             traffic,
@@ -92,9 +92,26 @@ impl<'a> Setting<'a> {
             supply,
             landmarks,
             deviations,
-            client_links_us,
+            her_ways,
             least_ipv6_delays,
         })
+    }
+
+    /// Shares her ways with another setting, in which she is in the same place.
+    pub fn with_ways_of(self, other: &Setting) -> Self {
+        Self { her_ways: other.her_ways.clone(), ..self }
+    }
+
+    /// The same for another endpoint.
+    pub fn toward(&self, endpoint: &'a Node) -> Self {
+        Self {
+            endpoint,
+            bounds: self.bounds.toward(disc(endpoint)),
+            landmarks: self.landmarks.clone(),
+            her_ways: self.her_ways.clone(),
+            least_ipv6_delays: self.least_ipv6_delays.clone(),
+            ..*self
+        }
     }
 
     /// Why nothing could prove to this endpoint, from anywhere and by any relays.
@@ -104,6 +121,11 @@ impl<'a> Setting<'a> {
             return Some(self.if_surveyed(Cause::EndpointInside(policy.countries_touched(endpoint))));
         }
         (!self.endpoint.entry.is_steady()).then_some(Cause::UnsteadyEndpoint)
+    }
+
+    /// Whether [`Self::hopeless`] would find nothing against another endpoint.
+    pub fn is_open(&self, endpoint: &Node) -> bool {
+        endpoint.entry.is_steady() && !self.bounds.forbids(disc(endpoint))
     }
 
     /// For a cause that says where the bureau is.
@@ -144,15 +166,14 @@ impl<'a> Setting<'a> {
 
     /// A first stage, and a last from this landmark, in each way that they could meet never-twice. Any one suffices.
     pub fn ways(&self, first: Stage<'a>, landmark: &Node, last: Stage<'a>) -> impl Iterator<Item = [Stage<'a>; 2]> {
-        let ways = self.bounds.ways(disc(first.to), disc(landmark)).unwrap_or_default();
+        let ways = self.bounds.ways([first.to, landmark, last.to].map(disc)).unwrap_or_default();
         let within = |stage: Stage<'a>, most: i32| Stage { limit: stage.limit.min(most), ..stage };
         let cost = if self.request.echo { first.jitter.echo_cost() } else { 0 };
         (0..ways.len()).map(move |way| [within(first, ways[way][0] - cost), within(last, ways[way][1])])
     }
 
-    /// What a node adds to each of its links. An endpoint's hold is not timed.
     pub fn delay(&self, node: &Node) -> i32 {
-        if node.entry.endpoint_name().is_some() { 0 } else { node.delay(self.traffic).into() }
+        node.delay(self.traffic).into()
     }
 
     /// Whether a relay may be in any circuit for this request.
@@ -206,8 +227,7 @@ impl<'a> Setting<'a> {
             return 0.0;
         }
         let pinged_links = if outlook == Outlook::Sure { Outlook::Lucky } else { Outlook::Sure };
-        let link_us = |to: &Spot| self.map.links.rtts_us(&self.her.spot, to)[pinged_links as usize];
-        let excess = |(node, rtt_us): (&Node, f32)| rtt_us - link_us(&node.spot);
+        let excess = |(node, rtt_us): (&Node, f32)| rtt_us - self.her_ways().rtts_us[pinged_links as usize][node.place];
         self.pings_us().map(excess).reduce(f32::min).unwrap_or(0.0).max(0.0)
     }
 
@@ -224,10 +244,10 @@ impl<'a> Setting<'a> {
 
     /// What the ping to her nearest relay shows her own connection to add, even if that link is slower than most.
     pub fn evident_last_mile_us(&self) -> f32 {
-        let link_us = |to: &Spot| self.map.links.rtts_us(&self.her.spot, to)[Outlook::Sure as usize];
-        let nearest = self.pings_us().map(|(node, _)| link_us(&node.spot)).fold(f32::MAX, f32::min);
-        let near = self.pings_us().filter(|(node, _)| link_us(&node.spot) <= 2.0 * nearest);
-        near.map(|(node, rtt_us)| rtt_us - link_us(&node.spot) + self.unseen_us())
+        let link_us = |to: &Node| self.her_ways().rtts_us[Outlook::Sure as usize][to.place];
+        let nearest = self.pings_us().map(|(node, _)| link_us(node)).fold(f32::MAX, f32::min);
+        let near = self.pings_us().filter(|(node, _)| link_us(node) <= 2.0 * nearest);
+        near.map(|(node, rtt_us)| rtt_us - link_us(node) + self.unseen_us())
             .reduce(f32::min)
             .or(self.supposed_last_mile_us())
             .unwrap_or(0.0)
@@ -249,8 +269,16 @@ impl<'a> Setting<'a> {
 
     /// The RTT from the client to each place, if its own connection adds this much.
     fn unpinged_links(&self, outlook: Outlook, adds_us: f32) -> Vec<Ticks> {
-        let links = self.client_links_us.get_or_init(|| self.map.places.links_from(&self.her.spot, &self.map.links));
-        links.iter().map(|rtts_us| ticks(rtts_us[outlook as usize] + adds_us)).collect()
+        self.her_ways().rtts_us[outlook as usize].iter().map(|rtt_us| ticks(rtt_us + adds_us)).collect()
+    }
+
+    fn her_ways(&self) -> &Ways {
+        self.her_ways.get_or_init(|| self.map.links_from(&self.her.spot))
+    }
+
+    /// The RTT of straight fibre from her to each place.
+    pub fn floors_us(&self) -> &[f32] {
+        &self.her_ways().floors_us
     }
 
     fn unseen_us(&self) -> f32 {
@@ -266,20 +294,19 @@ impl<'a> Setting<'a> {
 
     /// The same, were every link that she has not pinged straight fibre.
     pub fn straight_links(&self) -> First {
-        let floors_us = self.her.spot.floors_us(self.map.places.all().iter().map(|place| &place.spot));
-        self.with_pings(floors_us.into_iter().map(|floor_us| ticks(LEAST_PACE * floor_us)).collect())
+        self.with_pings(self.floors_us().iter().map(|floor_us| ticks(LEAST_PACE * floor_us)).collect())
     }
 
     fn with_pings(&self, mut first: Vec<Ticks>) -> First {
         let places = &self.map.places;
-        let usual_us = |to: &Spot| self.map.links.usual_us(&self.her.spot, to)[Outlook::Hopeful as usize];
+        let usual_us = |place: usize| self.map.links.usual_over(self.floors_us()[place])[Outlook::Hopeful as usize];
         // A relay can only add delay, so the fastest ping into an area is written last.
-        let mut pings: Vec<_> = self.pings_us().map(|(node, rtt_us)| (node, rtt_us - usual_us(&node.spot))).collect();
+        let mut pings: Vec<_> = self.pings_us().map(|(node, rtt_us)| (node, rtt_us - usual_us(node.place))).collect();
         pings.sort_unstable_by(|a, b| b.1.total_cmp(&a.1));
         let unseen_us = self.unseen_us();
         for (node, unusual_us) in pings {
             for &place in places.in_area(node.spot.area) {
-                first[place] = ticks((usual_us(&places.all()[place].spot) + unusual_us).max(0.0) + unseen_us);
+                first[place] = ticks((usual_us(place) + unusual_us).max(0.0) + unseen_us);
             }
         }
         First::new(first)

@@ -98,11 +98,14 @@ impl Whereabouts {
         if let Some(town) = town.filter(|&town| bear_out(map, &fixes, &town.into())) {
             return at(town, Basis::Shown);
         }
+        if let Some(town) = town.filter(|_| fixes.len() < FEWEST_AGAINST_TOWN) {
+            return at(town, Basis::Said);
+        }
         let fit = Fit { map, fixes: &fixes, noise_us: NOISE_US + request.jitter_us as f32 };
         let (cost, point) = fit.best(town);
         let bonus = TOWN_BONUS.0 + TOWN_BONUS.1 * fixes.len() as f32;
         match town {
-            Some(town) if fixes.len() < FEWEST_AGAINST_TOWN || fit.cost(town) <= cost + bonus => at(town, Basis::Said),
+            Some(town) if fit.cost(town) <= cost + bonus => at(town, Basis::Said),
             _ => at(point, Basis::Fitted { fastest_us: fastest.rtt_us }),
         }
     }

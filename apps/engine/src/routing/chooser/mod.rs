@@ -95,8 +95,6 @@ pub struct Chooser {
     pub suspects: Suspects,
     scouts: Vec<Peer>,
     scouting_rounds: u32,
-    /// Whether a planner has answered. Only its first answer may send her to another bureau untried.
-    was_answered: bool,
     pings: Pings,
     budget: Budget,
     /// Since a circuit last passed its probes: the planner's refusals, and why the latest circuit failed.
@@ -124,7 +122,6 @@ impl Chooser {
             suspects: Suspects::default(),
             scouts: Vec::new(),
             scouting_rounds: 0,
-            was_answered: false,
             pings: Pings::default(),
             budget: Budget::default(),
             refusals: 0,
@@ -229,9 +226,7 @@ impl Chooser {
             }
             answer => (answer, Cause::NoPlanner),
         };
-        self.was_answered |= !matches!(answer, None | Some(Answer::Later { .. }));
         let cause = match answer {
-            Some(Answer::Rather(_)) => return self.tries_left = 0,
             Some(Answer::Plan(plan)) => {
                 (self.memory.plan, self.pings.has_news) = (Some(plan), false);
                 let planned = self.planned();
@@ -438,7 +433,7 @@ impl Chooser {
             pings: self.pings.for_planner(self.jitter_us(standpoint)),
             may_scout,
             any_bureau: standpoint.any_bureau,
-            may_redirect: standpoint.any_bureau && may_scout && !self.was_answered,
+            may_redirect: false,
             jitter_us: self.jitter_us(standpoint),
             ipv6_only: standpoint.ipv6_only,
             echo: standpoint.echo,
