@@ -64,9 +64,13 @@ impl Outbound {
         self.queue.front().map(|first| self.pacer.ready_at().max(first.due))
     }
 
+    pub fn is_due(&self, now: Stamp) -> bool {
+        self.queue.front().is_some_and(|first| first.due <= now)
+    }
+
     /// Whether such a cell is to leave now.
     pub fn claim_cell(&mut self, now: Stamp) -> bool {
-        self.queue.front().is_some_and(|first| first.due <= now) && self.pacer.take(now)
+        self.is_due(now) && self.pacer.take(now)
     }
 
     /// Fills the rest of a cell.

@@ -92,6 +92,8 @@ pub enum Down {
     Declined {
         kind: u32,
     },
+    /// It still has the run that she has repeated, and will answer for it.
+    StillSaving(RunId),
 }
 
 /// The answer to [`Up::Inquiry`].

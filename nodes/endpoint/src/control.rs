@@ -109,9 +109,9 @@ fn lease(
 fn save(directory: &impl Directory, caller: &mut Caller, claims: Claims) -> Option<Answer> {
     let Claims { context, run, notice_within_ms } = claims;
     let id = run.id();
-    // The first copy's answer is still to come, and the answers to a long outage's repeats would all leave at once.
+    // Silence would have her repeat it again, and then doubt her circuit.
     if caller.is_saving(id) {
-        return None;
+        return Some(Answer::Now(Down::StillSaving(id), Duration::ZERO));
     }
     let refuse = |why| Some(Answer::Now(Down::NotSaved(id, why), Duration::ZERO));
     if let Some(context) = context {

@@ -36,6 +36,8 @@ const CALM_STEPS: u32 = 8;
 const VAIN_CUTS: u32 = 3;
 /// No step is taken while round trips have less than this share of the slack left.
 const LEAST_SPARE: f64 = 0.3;
+/// How many short messages may run ahead of their mean rate.
+const MESSAGE_BURST: f64 = 12.0;
 /// She spares her circuits once only so many are left, if her round trips have at least so many cells.
 const SPARING: (usize, u32) = (4, 8);
 
@@ -45,6 +47,8 @@ pub struct Pace {
     /// Cells a second. A round trip counts for its longer direction.
     rate: f64,
     pacer: Pacer,
+    /// When her short messages would all have left at their mean rate.
+    messages_due_s: f64,
     /// The circuit's RTT with no queue.
     base_s: f64,
     look: Option<Look>,
@@ -132,6 +136,15 @@ impl Pace {
         Spacing { gap: 1.0 / self.rate, lead, least_gap: 1.0 / self.path.filling_rate(self.size.cells()) }
     }
 
+    /// A small relay's share is an average, and messages come at random. Held to it one by one, they would wait for seconds.
+    fn message_spacing(&mut self, now_s: f64) -> Spacing {
+        let [gap, mean_gap] = self.path.message_rates().map(f64::recip);
+        let lead_s = (self.messages_due_s - now_s).max(0.0) + mean_gap;
+        self.messages_due_s = now_s + lead_s.min(MESSAGE_BURST * mean_gap);
+        let is_in_burst = lead_s < MESSAGE_BURST * mean_gap && self.rate < 1.0 / gap && !self.has_had_bulk;
+        if is_in_burst { Spacing { gap, lead: 0.0, least_gap: gap } } else { self.spacing() }
+    }
+
     /// Whether a round trip of so many cells may start. If not, there will be a turn when it may.
     pub fn allows(&mut self, cells: u32, wire: &mut ClientCircuit, turn: &mut Turn) -> bool {
         // Cells that have gathered for want of a cue must not all leave at a train's speed, so the next train waits for them.
@@ -147,7 +160,7 @@ impl Pace {
 
     /// Counts a round trip that starts, and spaces its cells.
     pub fn take(&mut self, cells: u32, is_bulk: bool, wire: &mut ClientCircuit, now: Stamp) -> Ticket {
-        let spacing = self.spacing();
+        let spacing = if cells == 1 && !is_bulk { self.message_spacing(seconds(now)) } else { self.spacing() };
         // Cells go a little faster than round trips start, so that none gather at either end.
         wire.set_pace(Duration::from_secs_f64(spacing.within(cells).min(0.98 * spacing.gap)));
         let ticket = self.pacer.take(cells, is_bulk, &spacing, seconds(now));

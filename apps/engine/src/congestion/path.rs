@@ -1,7 +1,7 @@
 //! What is known of the circuit that carries payload, and the rates and delays that follow from it.
 
 use alibi_onion::LinkId;
-use alibi_protocol::advice::queue::full_load;
+use alibi_protocol::advice::queue::{SHED_SHARES, full_load};
 
 /// The cells a second that a link of 0.5 Mbit/s carries.
 pub const SLOW_LINK: f64 = 45.0;
@@ -22,7 +22,8 @@ pub struct Path {
     pub nearest_s: f64,
     pub slack_s: f64,
     pub jitter_s: f64,
-    /// What its smallest relay says that it can send.
+    /// What its smallest relay says that it can send, and what questions and answers leave of that.
+    pub capacity: u32,
     pub cells_per_s: u32,
     pub cell_bytes: u32,
     pub is_echoed: bool,
@@ -37,6 +38,13 @@ impl Path {
 
     pub fn greatest_rate(&self, piece_cells: u32) -> f64 {
         RELAY_SHARES[1] * self.filling_rate(piece_cells)
+    }
+
+    /// How fast short messages may go on a small relay: in a burst, without queueing behind each other, and on average,
+    /// without having it shed.
+    pub fn message_rates(&self) -> [f64; 2] {
+        let (capacity, packets) = (f64::from(self.capacity.max(1)), if self.is_echoed { 5.0 } else { 2.0 });
+        [SLOW_LINK.min(capacity / 2.0), RELAY_SHARES[1] * f64::from(SHED_SHARES.0) * capacity / packets]
     }
 
     /// The rate that would fill the smallest relay, which also sends the one cell that goes the other way.

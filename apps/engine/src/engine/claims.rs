@@ -11,13 +11,15 @@ use crate::Event;
 use crate::turn::{DriverState, Turn};
 
 impl Core {
-    /// Signs and sends the claims that are due. Returns whether any was sent.
-    pub(super) fn settle_claims(&mut self, riding: bool, turn: &mut Turn) -> bool {
+    /// Signs and sends the claims that are due.
+    pub(super) fn settle_claims(&mut self, turn: &mut Turn) {
         let (control, idle, closing) = (self.control(), !self.has_round_trips(), self.phase == Phase::Closing);
         let chance = Chance {
             idle,
             closing: closing || self.offers.are_awaited,
-            riding,
+            is_thrifty: self.traffic.allowance.has_met_queue(turn.now),
+            ride: control.map(|control| self.circuits[control].ride(turn.now)).unwrap_or_default(),
+            rtt: control.map(|control| self.circuits[control].rtt()).unwrap_or_default(),
             keys_wait: self.profile.item.is_some(),
         };
         self.outbox.sign(&self.profile.identity, chance, turn);
@@ -30,18 +32,17 @@ impl Core {
         }
         // Runs from her home would leave no room for the lease.
         let via = control.or_else(|| self.early().filter(|_| !self.outbox.has_inherited()));
-        let sent = via.map(|control| &mut self.circuits[control]).is_some_and(|circuit| {
+        if let Some(circuit) = via.map(|via| &mut self.circuits[via]) {
             if self.outbox.expire(turn) {
                 circuit.answer_overdue(turn);
             }
-            self.outbox.send(circuit, riding, &mut self.traffic.allowance, turn)
-        });
+            self.outbox.send(circuit, &mut self.traffic.allowance, turn);
+        }
         if closing && self.is_idle() {
             self.circuits.close_all();
             self.phase = Phase::Closed;
             turn.tell(Event::Closed);
         }
-        sent
     }
 
     /// Has the log note that her item is stored. Like a closing count, that waits in her home until it is saved.

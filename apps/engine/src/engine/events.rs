@@ -175,6 +175,7 @@ impl Core {
                 }
             }
             Down::Saved(saved) => self.saved(id, &saved, turn),
+            Down::StillSaving(run) => self.outbox.still_saving(run, turn.now),
             Down::NotSaved(run, why) => {
                 if why == NotSaved::NeedContext {
                     self.circuits[id].carried = None;

@@ -39,26 +39,23 @@ impl Core {
         chosen.chain(self.progress.drawn().iter().map(|relay| &relay.key)).copied()
     }
 
-    pub(super) fn renew_lease(&mut self, riding: bool, turn: &mut Turn) {
+    pub(super) fn renew_lease(&mut self, turn: &mut Turn) {
         let lacking = self.lacks_lease(turn.now);
         // Only its own endpoint's lease serves a circuit. Another's shows whether that endpoint is cut off.
         let own = lacking.filter(|it| !it.health.is_silent() && !self.renewal.gives_none(it.endpoint));
         let Some(via) = own.map(Circuit::id).or(self.control()).or_else(|| self.early()) else { return };
         let courses = || self.circuits.chosen().map(|(_, proving)| &proving.course);
         let usage = match self.progress.goal().is_some() && self.progress.refusal.is_none() {
-            true if riding => Usage::Sending,
             // A stream's cells are full, so waiting for the next would save nothing.
-            true if self.circuits.have_flights() && self.streams.has_had_any() => Usage::Sending,
+            true if self.circuits.have_flights() && self.streams.has_had_any() => Usage::Streaming,
             true if self.circuits.have_flights() => Usage::AwaitingReply,
             true => Usage::Ready,
             false => Usage::Refused,
         };
+        let (window, ride) = (usage.window(&self.leases, turn.now), self.circuits[via].ride(turn.now));
         // A client that waits for room can prove nothing meanwhile, and its circuit may pass through the full relays.
-        let due = if self.progress.refusal.as_ref().is_some_and(Refusal::is_busy) {
-            self.renewal.is_doubted
-        } else {
-            self.renewal.is_due(&self.leases, usage, turn)
-        };
+        let is_busy = self.progress.refusal.as_ref().is_some_and(Refusal::is_busy);
+        let (due, riding) = (self.renewal.is_doubted || !is_busy && window.is_due(ride, turn), ride.is_leaving());
         let all_asked = courses().map(|course| self.leases.vouch_for(course).is_some()).min() == Some(true);
         let unchecked = !self.listed.has_all(self.relays_in_use(), self.leases.snapshot())
             || self.leases.is_behind() && self.has_round_trips()
@@ -69,8 +66,8 @@ impl Core {
         let entries = courses().flat_map(|course| course.anchors()).chain(self.progress.drawn());
         let landmarks = entries.filter(|entry| entry.is_anchor() && entry.endpoint_name().is_none());
         let endpoint = self.progress.goal().map(|goal| goal.endpoint);
-        let is_routine = riding && !unchecked && !self.renewal.is_doubted && !self.streams.has_had_any();
-        let ride_wait = if is_routine { self.circuits[via].ride_wait() } else { Duration::ZERO };
+        let is_routine = due && !unchecked && !self.renewal.is_doubted;
+        let ride_wait = if is_routine { window.wait(ride, turn.now) } else { Duration::ZERO };
         let needs = Needs {
             anchors: &Vec::from_iter(BTreeSet::from_iter(landmarks.map(|entry| entry.key).chain(endpoint))),
             relays: &Vec::from_iter(self.relays_in_use()),

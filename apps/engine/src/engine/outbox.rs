@@ -1,8 +1,11 @@
 //! Claims that the log has not yet saved. Each is signed once.
 //!
-//! A run in a cell of its own costs as many packets as a round trip. So a client that sends on without waiting for its
-//! receipts lets claims gather, so that their run may ride on a request, and its notice on a reply. After a queue, both
-//! *linger* for longer. For any other client they leave as soon as no reply is outstanding.
+//! A client that sends on without waiting for its receipts gives each claim a time by which she is to be told of it. Claims
+//! gather until a request can take their run, and the notice has the rest of that time to find a reply. For any other
+//! client they leave as soon as no reply is outstanding.
+//!
+//! A log that is slow gets no more runs than one that is prompt. The endpoint answers a repeat by saying that it still has
+//! the run, and she then waits longer. After runs have come to nothing, only each one that is saved lets a further one out.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,9 +18,10 @@ use alibi_protocol::{Claims, Up};
 use alibi_prover::{Sealed, SignedClaim, Timed};
 use alibi_records::receipts::{Body, Claim, ClaimId, MAX_CLAIMS, NotSaved, RunId, Saved};
 
-use super::rhythm::Rhythm;
+use super::rhythm::{Overlap, Rhythm};
 use crate::congestion::allowance::Allowance;
 use crate::routing::circuit::Circuit;
+use crate::routing::schedule::{Ride, Window};
 use crate::slot::{Kept, Slot};
 use crate::turn::{Action, Turn, short_ms};
 
@@ -25,21 +29,20 @@ use crate::turn::{Action, Turn, short_ms};
 pub const CAPACITY: usize = 4096;
 /// A run that has waited this long is behind. A change of the log's leader takes less.
 const BEHIND: Duration = Duration::from_secs(5);
-/// How long claims gather when nobody waits for their receipts. A run and its answer take as many packets as a round trip,
-/// so a shorter time costs proofs wherever relays or processors are nearly full. See `journal/claims.md`.
-const GATHER: Duration = Duration::from_millis(1_600);
-/// The same while keys wait for them, and no run is on its way. So an upload has about one run in flight, however fast it goes.
-const PROMPT: Duration = Duration::from_millis(50);
-/// From this age they leave with any request.
-const RIDE_FROM: Duration = Duration::from_millis(1_200);
-/// How much longer the endpoint may keep them, to share a call to the log and to find a reply for the notice.
+/// How long after its reply she is to be told of a receipt that nobody waits for. A shorter time takes more packets, which
+/// costs proofs wherever relays or processors are nearly full. See `journal/claims.md`.
+const TOLD_WITHIN: Duration = Duration::from_millis(2_030);
+/// The least and the most of that time for which claims gather. They are then on her disk.
+const GATHER: [Duration; 2] = [Duration::from_millis(1_200), Duration::from_millis(1_600)];
+/// The least of it that the endpoint gets, to have the run saved in a call that it shares.
 const LEEWAY: Duration = Duration::from_millis(250);
-/// How long a run lingers after a queue, and then its notice. It is on her disk meanwhile. See `journal/riding.md`.
-const RUN_LINGERS: Duration = Duration::from_secs(1);
-const NOTICE_LINGERS: Duration = Duration::from_millis(1_500);
+/// How long claims gather while keys wait for them, and fewer than so many runs are on their way.
+const PROMPT: (Duration, usize) = (Duration::from_millis(50), 2);
+/// After a queue packets are scarce, so a run may leave this much later, and she may be told this much later. See `journal/riding.md`.
+const THRIFT: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(1_200)];
 /// How long saving is expected to take, until it has been timed.
 const FIRST_SAVING: Duration = Duration::from_millis(300);
-/// Runs that may await the log's answer at once, beside those that her claims would fill; one only, while it does not answer.
+/// The most runs that may await the log's answer at once, beside those that her claims would fill.
 const WINDOW: usize = 8;
 /// A run of several claims shows that nobody waits for it, so its repeat waits at least this much longer.
 const SEVERAL: usize = 3;
@@ -47,6 +50,8 @@ const UNHURRIED: Duration = Duration::from_millis(500);
 /// The first two repeats, for a lost cell and a dead circuit, come as soon as an answer is unusually late. Later ones wait longer by this.
 const ANSWER_WAIT: Duration = Duration::from_millis(700);
 const LONGEST_ANSWER_WAIT: Duration = Duration::from_secs(4);
+/// The most that a slow log adds to the wait before a repeat.
+const LONGEST_LAG: Duration = Duration::from_secs(8);
 
 /// What the client knows of a claim, beside what it signs.
 #[derive(Debug, Clone, Copy)]
@@ -69,6 +74,13 @@ struct Draft {
     held: Duration,
 }
 
+impl Draft {
+    /// An Unproved round trip is what an editor most needs to see, and the machine may not last.
+    fn is_urgent(&self) -> bool {
+        self.marks.iter().any(|mark| mark.counted)
+    }
+}
+
 struct Signed {
     claim: SignedClaim,
     marks: Vec<Mark>,
@@ -78,16 +90,22 @@ struct Signed {
     is_refused: bool,
     /// When it was signed, unless an earlier run of the program did that, or the log has ever turned it away so.
     since: Option<Stamp>,
-    /// When it leaves in a cell of its own, if it lingers. `None` if not even its notice may wait.
-    lingers_until: Option<Stamp>,
-    /// When its claims would have ended their gathering. What is left of that time goes to its notice.
-    gathers_until: Stamp,
+    /// `None` if neither it nor its notice may wait.
+    leisure: Option<Leisure>,
+    /// When it first left.
+    left: Option<Stamp>,
+}
+
+/// When a run is to leave at the latest, and when she is to be told.
+#[derive(Clone, Copy)]
+struct Leisure {
+    leaves_by: Stamp,
+    told_by: Stamp,
 }
 
 impl Signed {
     fn new(claim: SignedClaim, marks: Vec<Mark>) -> Self {
-        let (since, lingers_until, gathers_until) = Default::default();
-        Self { claim, marks, is_inherited: false, is_refused: false, since, lingers_until, gathers_until }
+        Self { claim, marks, is_inherited: false, is_refused: false, since: None, leisure: None, left: None }
     }
 
     fn is_behind(&self, now: Stamp) -> bool {
@@ -102,6 +120,8 @@ struct Flying {
     /// How long it and its notice may wait for cells.
     lingering: Duration,
     until: Stamp,
+    /// Whether the endpoint has said that it no longer has it.
+    is_answered: bool,
 }
 
 pub struct Outbox {
@@ -114,13 +134,19 @@ pub struct Outbox {
     stalls: u32,
     /// When the latest of them was counted. Runs that had left by then met the same trouble.
     stalled_at: Stamp,
+    /// When an Unproved round trip's claim was last signed.
+    urged_at: Stamp,
+    /// How many runs may be on their way, until it is past any limit again.
+    window: usize,
+    /// How much longer the endpoint is known to take than [`Self::saving`].
+    lag: Duration,
     /// Until then the log is known to run, and not to keep up.
     slow_until: Stamp,
     /// Why the latest attempt came to nothing.
     trouble: NotSaved,
     /// The time from a run's leaving to its notice. It rises faster than it falls.
     saving: Option<Duration>,
-    rhythm: Rhythm,
+    pub rhythm: Rhythm,
     /// Whether the log has refused her opening for its item's first day. It then never opens this session.
     pub is_before_first_day: bool,
 }
@@ -131,8 +157,11 @@ pub struct Chance {
     /// No round trip is in flight or waiting.
     pub idle: bool,
     pub closing: bool,
-    /// A data cell is about to leave.
-    pub riding: bool,
+    /// She has lately met a queue.
+    pub is_thrifty: bool,
+    pub ride: Ride,
+    /// That of the circuit by which they would go.
+    pub rtt: Duration,
     /// The keys of an upload's pieces wait for their receipts.
     pub keys_wait: bool,
 }
@@ -148,6 +177,9 @@ impl Outbox {
             claims: queued.iter().map(|signed| signed.claim.run().claims().len()).sum(),
             stalls: 0,
             stalled_at: Stamp::default(),
+            urged_at: Stamp::default(),
+            window: usize::MAX,
+            lag: Duration::ZERO,
             slow_until: Stamp::default(),
             queued,
             flying: Vec::new(),
@@ -199,38 +231,52 @@ impl Outbox {
         }
     }
 
-    /// Takes word of an offer, and whether an earlier one still awaits its verdict.
-    pub fn offered(&mut self, is_message: bool, unjudged: bool, now: Stamp) {
-        self.rhythm.offered(is_message, unjudged || self.claims > 0, now);
+    pub fn offered(&mut self, is_message: bool, overlap: Overlap, now: Stamp) {
+        self.rhythm.offered(is_message, overlap, self.claims > 0, now);
     }
 
     /// Signs the drafts that are due.
     pub fn sign(&mut self, identity: &Identity, chance: Chance, turn: &mut Turn) {
-        let gather = match chance {
+        let gathering = TOLD_WITHIN.saturating_sub(chance.rtt + LEEWAY).clamp(GATHER[0], GATHER[1]);
+        let (gather, riding) = match chance {
             Chance { idle: true, closing, keys_wait, .. } if closing || keys_wait || self.rhythm.awaits_receipts() => {
-                Duration::ZERO
+                (Duration::ZERO, Duration::ZERO)
             }
-            Chance { keys_wait: true, .. } if self.queued.is_empty() && self.flying.is_empty() => PROMPT,
-            Chance { riding: true, .. } => RIDE_FROM,
-            _ => GATHER,
+            Chance { keys_wait: true, .. } if self.queued.len() + self.flying.len() < PROMPT.1 => {
+                (PROMPT.0, Duration::ZERO)
+            }
+            _ => (gathering, self.rhythm.riding(gathering)),
         };
-        // An Unproved round trip is what an editor most needs to see, and the machine may not last.
-        let is_urgent = |draft: &Draft| draft.marks.iter().any(|mark| mark.counted);
-        let is_due = |draft: &Draft, turn: &mut Turn| {
+        // One stall or queue spoils many round trips. The first is signed at once, and the rest share a run.
+        let (urged_at, turn_began) = (self.urged_at, turn.now);
+        let urgent_from = match chance {
+            Chance { keys_wait: true, .. } => urged_at + PROMPT.0,
+            Chance { is_thrifty: true, .. } => urged_at + THRIFT[0],
+            _ => urged_at,
+        };
+        let window = |draft: &Draft| {
             // An offer that waited has done its gathering, but a backlog's claims still share one run.
             let gather = if chance.idle { gather.saturating_sub(draft.held) } else { gather };
-            draft.claims.len() == MAX_CLAIMS || is_urgent(draft) || turn.reached(draft.since + gather)
+            let closes = draft.since + if draft.claims.len() < MAX_CLAIMS { gather } else { Duration::ZERO };
+            match draft.is_urgent() {
+                // An upload's cells are full, so it is no use riding on one.
+                true if chance.keys_wait => Window { opens: urgent_from, closes: closes.min(urgent_from) },
+                true => Window::until(closes.min(urgent_from.max(turn_began))),
+                false => Window { opens: draft.since + gather.saturating_sub(riding), closes },
+            }
         };
-        while let Some(index) = self.drafts.iter().position(|draft| is_due(draft, turn)) {
+        while let Some(index) = self.drafts.iter().position(|draft| window(draft).is_due(chance.ride, turn)) {
             // It joins no waiting run: an old disk could send that one too, and the log knows a retry only by its run.
             let draft = self.drafts.remove(index);
-            let left = |of: Duration| if is_urgent(&draft) { Duration::ZERO } else { of.saturating_sub(draft.held) };
-            let (lingers_until, gathers_until) = (Some(turn.now + left(RUN_LINGERS)), draft.since + left(GATHER));
-            let signed = Signed::new(SignedClaim::of(identity, draft.claims), draft.marks);
-            self.queue(Signed { lingers_until, gathers_until, ..signed }, turn);
+            if draft.is_urgent() {
+                self.urged_at = turn.now;
+            }
+            let told_within = if draft.is_urgent() { Duration::ZERO } else { TOLD_WITHIN.saturating_sub(draft.held) };
+            let leisure = Some(Leisure { leaves_by: window(&draft).closes, told_by: draft.since + told_within });
+            self.queue(Signed { leisure, ..Signed::new(SignedClaim::of(identity, draft.claims), draft.marks) }, turn);
         }
         if chance.closing {
-            self.queued.iter_mut().for_each(|signed| signed.lingers_until = None);
+            self.queued.iter_mut().for_each(|signed| signed.leisure = None);
         }
     }
 
@@ -244,7 +290,8 @@ impl Outbox {
     }
 
     pub fn all_clear(&mut self, all_clear: SignedClaim, turn: &mut Turn) {
-        self.queue(Signed::new(all_clear, Vec::new()), turn);
+        let leisure = Some(Leisure { leaves_by: turn.now, told_by: turn.now });
+        self.queue(Signed { leisure, ..Signed::new(all_clear, Vec::new()) }, turn);
     }
 
     /// Sends a shift or an outage ahead of all else.
@@ -262,14 +309,18 @@ impl Outbox {
 
     /// Queues again the runs whose answers are overdue, and returns whether that has happened twice in a row.
     pub fn expire(&mut self, turn: &mut Turn) -> bool {
-        let mut stalled = false;
-        for Flying { signed, left, .. } in self.flying.extract_if(.., |flying| turn.reached(flying.until)) {
+        let (mut stalled, lag) = (false, self.lag);
+        let is_overdue = |flying: &mut Flying| turn.reached(flying.until + lag * u32::from(!flying.is_answered));
+        for Flying { signed, left, .. } in self.flying.extract_if(.., is_overdue) {
             stalled |= left >= self.stalled_at;
             // A run that the log cannot take yet must hold up no other.
             if signed.is_refused { self.queued.push_back(signed) } else { self.queued.push_front(signed) }
         }
         if stalled {
             (self.stalls, self.stalled_at) = (self.stalls + 1, turn.now);
+        }
+        if stalled && self.stalls > 1 {
+            self.window = 1;
         }
         stalled && self.stalls > 1
     }
@@ -281,51 +332,52 @@ impl Outbox {
         }
     }
 
-    /// Returns whether any run was sent. If a data cell is about to leave, the first is `riding` on it.
-    pub fn send(&mut self, circuit: &mut Circuit, riding: bool, allowance: &mut Allowance, turn: &mut Turn) -> bool {
-        let is_unhurried = self.rhythm.sends_on(turn.now) && self.stalls == 0;
-        let lingers = is_unhurried && allowance.has_met_queue(turn.now);
-        let leave_at = self.queued.iter().map(|signed| signed.lingers_until).min().flatten().filter(|_| lingers);
-        if !riding && leave_at.is_some_and(|at| !turn.reached(at)) {
-            return false;
+    /// Sends the runs that wait, once any of them is due.
+    pub fn send(&mut self, circuit: &mut Circuit, allowance: &mut Allowance, turn: &mut Turn) {
+        if self.queued.is_empty() {
+            return;
         }
-        let (before, window) = (self.flying.len(), if self.stalls > 1 { 1 } else { WINDOW + self.claims / MAX_CLAIMS });
+        let (ride, now, is_unhurried) =
+            (circuit.ride(turn.now), turn.now, self.rhythm.sends_on(turn.now) && self.stalls == 0);
+        let thrift = if allowance.has_met_queue(now) { THRIFT } else { [Duration::ZERO; 2] };
+        let leisure = |signed: &Signed| signed.leisure.filter(|_| is_unhurried);
+        let leaves_by = self.queued.iter().map(|signed| leisure(signed).map_or(now, |it| it.leaves_by + thrift[0]));
+        let window = Window::until(leaves_by.min().unwrap_or(now));
+        if !window.is_due(ride, turn) {
+            return;
+        }
+        let (before, most) = (self.flying.len(), self.window.min(WINDOW + self.claims / MAX_CLAIMS));
+        let wait = window.wait(ride, now);
         while let Some(signed) = self.queued.pop_front_if(|signed| {
             let is_shift = matches!(signed.claim.run().body, Body::Shift(_));
-            self.flying.len() < window
-                && (riding && self.flying.len() == before || is_shift || allowance.take_spare(turn))
+            self.flying.len() < most
+                && (ride.is_leaving() && self.flying.len() == before || is_shift || allowance.take_spare(turn))
         }) {
+            // An Unproved round trip slows her down, however its claim leaves.
+            allowance.spend(f32::from(ride.is_leaving() && signed.marks.iter().any(|mark| mark.counted)));
             let sealed = signed.claim.context();
-            let [ride_wait, notice_within] = match signed.lingers_until.filter(|_| is_unhurried) {
-                None => [Duration::ZERO; 2],
-                Some(until) => {
-                    let ride_wait = if riding && until > turn.now { circuit.ride_wait() } else { Duration::ZERO };
-                    let spare = signed.gathers_until.at_least_since(turn.now);
-                    match lingers {
-                        true => [ride_wait, NOTICE_LINGERS],
-                        false => [ride_wait.min(spare), spare.saturating_sub(ride_wait) + LEEWAY],
-                    }
-                }
-            };
+            let arrives = now + wait / 2 + circuit.rtt();
+            let notice_within = leisure(&signed)
+                .map_or(Duration::ZERO, |it| (it.told_by + thrift[1]).at_least_since(arrives).max(LEEWAY));
             let claims = Claims {
                 context: (circuit.carried != Some(sealed.hash())).then(|| Box::new(sealed.context().clone())),
                 run: signed.claim.run().clone(),
                 notice_within_ms: short_ms(notice_within),
             };
-            circuit.say(&Up::Claims(claims), turn.now + ride_wait);
-            let lingering = ride_wait + notice_within;
+            circuit.say(&Up::Claims(claims), now + wait);
+            let lingering = wait + notice_within;
             let unhurried = if signed.claim.run().claims().len() >= SEVERAL { UNHURRIED } else { Duration::ZERO };
             let usual = self.saving.unwrap_or(FIRST_SAVING) + circuit.wire.timeout() + lingering.max(unhurried);
             let until = turn.after(usual + (ANSWER_WAIT * self.stalls.saturating_sub(1)).min(LONGEST_ANSWER_WAIT));
             self.flying.push(Flying {
-                signed: Signed { is_refused: false, lingers_until: None, ..signed },
+                signed: Signed { is_refused: false, leisure: None, left: signed.left.or(Some(now)), ..signed },
                 via: circuit.id(),
-                left: turn.now,
+                left: now,
                 lingering,
                 until,
+                is_answered: false,
             });
         }
-        self.flying.len() > before
     }
 
     fn take(&mut self, id: RunId) -> Option<Signed> {
@@ -338,6 +390,7 @@ impl Outbox {
     fn forget(&mut self, id: RunId, turn: &mut Turn) -> Option<Signed> {
         let signed = self.take(id)?;
         (self.claims, self.stalls) = (self.claims - signed.claim.run().claims().len(), 0);
+        self.window = self.window.saturating_add(1);
         turn.act(Action::Write(Slot::Run(id), None));
         Some(signed)
     }
@@ -354,6 +407,9 @@ impl Outbox {
                 usual.clamp(whole.saturating_sub(flying.lingering), whole)
             };
             let usual = self.saving.unwrap_or(took);
+            self.lag = self
+                .lag
+                .min(2 * turn.now.at_least_since(flying.signed.left.unwrap_or(flying.left) + flying.lingering + usual));
             self.saving =
                 Some(if took > usual { (usual + took) / 2 } else { (usual * 7 + took) / 8 }.min(LONGEST_ANSWER_WAIT));
         }
@@ -377,6 +433,13 @@ impl Outbox {
         Some((context, settled))
     }
 
+    /// Takes the endpoint's word that it still has a run which she has repeated.
+    pub fn still_saving(&mut self, id: RunId, now: Stamp) {
+        if let Some(left) = self.flying.iter().find(|it| it.signed.claim.id() == id).and_then(|it| it.signed.left) {
+            (self.lag, self.stalls) = (self.lag.max(2 * now.at_least_since(left)).min(LONGEST_LAG), 0);
+        }
+    }
+
     /// Takes the log's refusal. Unless more can be done at once, the run is sent again when its wait is over.
     pub fn not_saved(&mut self, id: RunId, why: NotSaved, turn: &mut Turn) {
         if why == NotSaved::NeedContext {
@@ -395,6 +458,7 @@ impl Outbox {
                 self.slow_until = turn.now + 2 * BEHIND;
             }
             if let Some(flying) = self.flying.iter_mut().find(|flying| flying.signed.claim.id() == id) {
+                flying.is_answered = true;
                 flying.signed.is_refused =
                     !matches!(why, NotSaved::Unreachable | NotSaved::Busy | NotSaved::DiskFull | NotSaved::Unwitnessed);
                 flying.signed.since.take_if(|_| flying.signed.is_refused);

@@ -1,5 +1,7 @@
 //! What becomes of a round trip that has left: its reply, its claim, and what it shows of its circuit.
 
+use std::time::Duration;
+
 use alibi_base::{Stamp, wire};
 use alibi_onion::LinkId;
 use alibi_onion::client::{Flaw, Passage, Trip};
@@ -69,9 +71,13 @@ impl Core {
     }
 
     pub(super) fn timed_so_far(&mut self, id: LinkId, trip: Trip, timings: Timings, likely: &Timings, turn: &mut Turn) {
-        let Some(proving) = &mut self.circuits[id].proving else { return };
+        let Circuit { proving: Some(proving), wire, health, .. } = &mut self.circuits[id] else { return };
         if let Some(Flight { left: Some(left), .. }) = proving.flights.get_mut(&trip) {
             left.owed.take_hint(&proving.course, likely);
+        }
+        // Only good news can wait.
+        if proving.course.terms().too_slow(likely).is_some() || !proving.queue(likely, &health.slack).is_zero() {
+            wire.defer_answers(Duration::ZERO);
         }
         // A count that fades must first get the credit of earlier replies. The doubt holds payload back meanwhile, though
         // not what a kernel has.
@@ -143,6 +149,7 @@ impl Core {
         let timed = owed.finish(&proving.course, settled, cells, &self.leases, &mut self.counts, turn.now);
         let (verdict, timings) = (timed.verdict(), timed.timings());
         let mark = Mark { id: claim, tag, cells, counted: !verdict.is_proved() };
+        self.outbox.rhythm.judged(turn.now);
         self.outbox.push(timed, mark, replied.unwrap_or(turn.now), first_payload.at_least_since(attempt.offered));
         let is_bulk = attempt.is_bulk();
         if !verdict.is_proved() && !proving.course.is_anyway() {

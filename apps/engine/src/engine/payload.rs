@@ -9,6 +9,7 @@ use alibi_protocol::advice::Cause;
 use alibi_protocol::service::{MessageId, Request};
 use alibi_prover::Clearance;
 
+use super::rhythm::Overlap;
 use super::state::{Core, Phase, Status};
 use crate::attempt::{Attempt, Flight, PATIENCE};
 use crate::congestion::backlog;
@@ -53,8 +54,9 @@ impl Core {
                     number: shared.offers,
                     earlier: None,
                 });
-                let unjudged = self.circuits.iter().any(|circuit| circuit.wire.untimed().next().is_some());
-                self.outbox.offered(is_message, unjudged, now);
+                let lacks_verdict = self.circuits.iter().any(|circuit| circuit.wire.untimed().next().is_some());
+                let overlap = Overlap { lacks_reply: self.circuits.have_flights(), lacks_verdict };
+                self.outbox.offered(is_message, overlap, now);
                 self.offers.backlog.offered();
                 return !is_held;
             }
@@ -169,12 +171,19 @@ impl Core {
         }
     }
 
-    /// Resends, the rest of a request and one that waits for its cue need a clearance, as a new one does.
+    /// Resends, the rest of a request and one that waits for its cue need a clearance, as a new one does. Where there is
+    /// none, it may be verdicts that are lacking, so those wait no longer.
     pub(super) fn set_gates(&mut self, turn: &Turn) {
         for id in self.circuits.ids() {
             let circuit = Some(&self.circuits[id]).filter(|it| it.has_flights() && !turn.shared.store_failing);
             let clearance = circuit.and_then(|circuit| self.clearance(circuit, turn.now));
-            let Circuit { wire, proving, .. } = &mut self.circuits[id];
+            let Circuit { wire, proving, role, .. } = &mut self.circuits[id];
+            let is_unhurried = clearance.is_some()
+                && *role == Role::Active
+                && self.phase == Phase::Open
+                && !self.offers.are_awaited
+                && proving.as_ref().is_some_and(|proving| proving.has_served_well());
+            wire.defer_answers(if is_unhurried { self.outbox.rhythm.verdict_wait() } else { Duration::ZERO });
             proving.iter_mut().zip([clearance]).for_each(|(proving, clearance)| proving.gate.set(wire, clearance));
         }
     }
@@ -194,8 +203,8 @@ impl Core {
         Some(())
     }
 
-    /// Sends or refuses the offers that wait. Returns whether any was sent.
-    pub(super) fn dispatch(&mut self, turn: &mut Turn) -> bool {
+    /// Sends or refuses the offers that wait.
+    pub(super) fn dispatch(&mut self, turn: &mut Turn) {
         self.open_session(turn);
         let bar = self.bar(turn);
         let ready =
@@ -211,13 +220,11 @@ impl Core {
             None => self.offers.backlog.hold(),
         }
         let blocked = matches!(self.status, Status::Blocked { .. });
-        let mut sent = false;
         while let Some(attempt) = self.offers.waiting.pop_front() {
             let (attempt, cause) = match &ready {
                 Ok(id) => match self.send(*id, attempt, turn) {
                     None => {
                         self.offers.backlog.left();
-                        sent = true;
                         continue;
                     }
                     Some(refused) => refused,
@@ -251,7 +258,6 @@ impl Core {
                 turn.tell(Event::Flow(flow));
             }
         }
-        sent
     }
 
     /// Hands an attempt to a circuit, or gives it back with the reason.

@@ -46,7 +46,6 @@ impl Core {
         self.circuits.iter_mut().for_each(|circuit| circuit.wire.tick(now));
         self.drain(turn);
         self.circuits.iter_mut().for_each(|circuit| circuit.mind_queries(&mut self.traffic.allowance, turn));
-        let mut riding = false;
         while self.phase != Phase::Closed && !self.rests(turn) {
             // Silent circuits' probes could use up all that she allows herself. They come first only if a queue may be why.
             if !self.traffic.allowance.has_met_queue(now) {
@@ -60,10 +59,10 @@ impl Core {
             self.choose(turn);
             self.take_back(now);
             self.offers.refuse_unwanted(&self.streams, turn);
-            riding |= self.dispatch(turn);
+            self.dispatch(turn);
             self.look_out(turn);
-            riding |= self.settle_claims(riding, turn);
-            self.renew_lease(riding, turn);
+            self.settle_claims(turn);
+            self.renew_lease(turn);
             self.ask_questions(turn);
             self.keep_control(turn);
             if !self.drain(turn) {

@@ -213,7 +213,7 @@ impl Core {
     pub fn is_timing(&self) -> bool {
         let mut answering = self.circuits.iter().filter(|circuit| !circuit.health.is_silent());
         matches!(self.progress.activity, Activity::Scouting { .. } | Activity::Built)
-            || answering.any(|circuit| circuit.wire.in_flight() > 0 || circuit.has_flights())
+            || answering.any(|it| (it.wire.in_flight() > 0 || it.has_flights()) && !it.wire.awaits_only_answers())
     }
 
     /// She keeps to relays' IPv6 addresses only for want of any way to their others.

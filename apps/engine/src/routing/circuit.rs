@@ -15,6 +15,7 @@ use foldhash::HashMap;
 
 use super::health::Health;
 use super::lookout::Lookout;
+use super::schedule::Ride;
 use crate::Outlook;
 use crate::attempt::{Attempt, Flight, Memory};
 use crate::congestion::allowance::Allowance;
@@ -137,6 +138,11 @@ impl Proving {
             return Duration::ZERO;
         }
         time(timings.rtt_us.saturating_sub(self.least_rtt_us).saturating_sub(NO_QUEUE_US + slack.reach_us() as u32))
+    }
+
+    /// Whether its verdicts may come late. One that has lost several is near its count, and must hear of the next at once.
+    pub fn has_served_well(&self) -> bool {
+        self.service.lost + self.service.narrow + self.service.unexplained < 2
     }
 
     /// The cells of an attempt's longer direction, if its reply is like the latest.
@@ -321,6 +327,7 @@ impl Circuit {
             nearest_s: seconds(proving.choice.pings_us[0].unwrap_or(proving.last?.stages[0])),
             slack_s: seconds(slack.mean_us()),
             jitter_s: seconds(slack.jitter_us() as u32),
+            capacity: proving.cells_per_s,
             cells_per_s: proving.cells_per_s - echoes.min(proving.cells_per_s / 3 * 2),
             cell_bytes: proving.course.chunk_bytes() as u32,
             is_tcp: self.link() == Link::Tcp,
@@ -331,15 +338,15 @@ impl Circuit {
     /// Lets cells wait for an echo for a quarter of the time that it usually has to spare.
     pub fn spend_slack(&mut self) {
         self.wire.set_echo_wait(self.echo_wait());
+        self.wire.set_cue_life(Duration::from_secs_f64(self.path().map_or(0.0, |path| path.cue_s())));
     }
 
     fn echo_wait(&self) -> Duration {
         (time(self.health.slack.mean_us()) / 4).clamp(ECHO_WAITS[0], ECHO_WAITS[1])
     }
 
-    /// How long a message waits for a request that is about to leave, since under `echo` that needs a cue first.
-    pub fn ride_wait(&self) -> Duration {
-        2 * self.wire.cue_time()
+    pub fn ride(&self, now: Stamp) -> Ride {
+        Ride(self.wire.next_cell_within(now))
     }
 
     /// Queues a control message. One that finds no room is as good as lost, and whoever asks asks again.

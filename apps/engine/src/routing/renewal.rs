@@ -8,12 +8,15 @@ use alibi_protocol::{Lease, LeaseRequest};
 use alibi_prover::{BadLease, Leases, Wish};
 use rand::Rng;
 
+use super::schedule::Window;
 use crate::Refusal;
 use crate::turn::{Action, Turn, short_ms};
 
-/// The ages from which a renewal rides on a data cell, from which it gets a cell of its own while a reply is awaited,
-/// and from which it gets one anyway. A reply may wait on a slow service, so leases in use stay young.
-const RENEW_AT: [Duration; 3] = [Duration::from_secs(8), Duration::from_secs(12), Duration::from_secs(20)];
+/// The age from which a renewal rides.
+const RENEW_FROM: Duration = Duration::from_secs(8);
+/// The ages at which it takes a cell of its own: while a reply is awaited, and otherwise. A reply may wait on a slow service,
+/// so leases in use stay young.
+const RENEW_BY: [Duration; 2] = [Duration::from_secs(12), Duration::from_secs(20)];
 /// A client that can send nothing still renews this often, which keeps its circuit open.
 const IDLE_RENEWAL: Duration = Duration::from_secs(60);
 /// A request that rides on a data cell is answered on the reply, if the service is this quick.
@@ -32,11 +35,25 @@ const LEASELESS_FOR: [Duration; 2] = [Duration::from_secs(2), Duration::from_sec
 /// What the client is doing at this moment.
 #[derive(Clone, Copy)]
 pub enum Usage {
-    /// A cell is about to leave anyway.
-    Sending,
+    Streaming,
     AwaitingReply,
     Ready,
     Refused,
+}
+
+impl Usage {
+    /// When the lease in hand is to be renewed.
+    pub fn window(self, leases: &Leases, now: Stamp) -> Window {
+        let ages = match self {
+            Self::Streaming => [RENEW_FROM; 2],
+            Self::AwaitingReply => [RENEW_FROM, RENEW_BY[0]],
+            Self::Ready => [RENEW_FROM, RENEW_BY[1]],
+            Self::Refused => [IDLE_RENEWAL / 2, IDLE_RENEWAL],
+        };
+        let age = leases.latest(now).map_or(Duration::MAX, |(age, _)| age);
+        let [opens, closes] = ages.map(|at_age| now + at_age.saturating_sub(age));
+        Window { opens, closes }
+    }
 }
 
 /// What the client needs from the directory at this moment.
@@ -45,7 +62,7 @@ pub struct Needs<'a> {
     pub relays: &'a [PublicKey],
     /// The lease in hand will not do, since it says nothing of one of those, is behind, or is not her circuit's endpoint's.
     pub unchecked: bool,
-    /// From [`Renewal::is_due`].
+    /// It is in doubt, or its [window](Usage::window) says so.
     pub due: bool,
     /// A cell is about to leave.
     pub riding: bool,
@@ -111,18 +128,6 @@ impl Renewal {
         self.fault.clone().unwrap_or(Refusal::NoLease)
     }
 
-    /// Whether the lease is old or in doubt.
-    pub fn is_due(&self, leases: &Leases, usage: Usage, turn: &mut Turn) -> bool {
-        let renew_at = match usage {
-            Usage::Sending => RENEW_AT[0],
-            Usage::AwaitingReply => RENEW_AT[1],
-            Usage::Ready => RENEW_AT[2],
-            Usage::Refused => IDLE_RENEWAL,
-        };
-        let left = leases.latest(turn.now).map_or(Duration::ZERO, |(age, _)| renew_at.saturating_sub(age));
-        self.is_doubted || turn.reached(turn.now + left)
-    }
-
     /// Takes word that the lease serves as it is.
     pub fn suffices(&mut self) {
         self.fruitless = 0;
@@ -181,8 +186,7 @@ impl Renewal {
         };
         self.wants_read &= !is_fresh;
         let Ok(to_store) = taken else { return false };
-        if before.is_some_and(|(age, _)| age >= RENEW_AT[0]) && u128::from(lease.read_age_ms) < RENEW_AT[0].as_millis()
-        {
+        if before.is_some_and(|(age, _)| age >= RENEW_FROM) && u128::from(lease.read_age_ms) < RENEW_FROM.as_millis() {
             // Whatever else she needs must not sit out the pause that old leases have earned.
             (self.fruitless, self.quiet_until) = (1, self.quiet_until.min(turn.after(FIRST_PAUSE)));
         }

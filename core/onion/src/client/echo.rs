@@ -65,6 +65,10 @@ impl Cueing {
 
 pub struct Echo {
     pub wait: Duration,
+    /// How old a cue may be for the cells that ordered it, if that is longer than `wait`.
+    pub cue_life: Duration,
+    /// How long a short reply's question may go unanswered.
+    deferral: Duration,
     /// The first stage's smoothed RTT by her clock.
     pub usual_rtt: Duration,
     next_number: u32,
@@ -97,6 +101,8 @@ impl Echo {
     pub fn new(expected_rtt: Duration) -> Self {
         Self {
             wait: USUAL_WAIT,
+            cue_life: Duration::ZERO,
+            deferral: Duration::ZERO,
             usual_rtt: expected_rtt,
             next_number: 0,
             open: VecDeque::new(),
@@ -121,6 +127,16 @@ impl Echo {
         self.cueing = self.bulk.filter(|it| it.every < it.interval());
     }
 
+    pub fn defer_answers(&mut self, wait: Duration) {
+        if !std::mem::replace(&mut self.deferral, wait).is_zero() && wait.is_zero() && self.answer_by.is_some() {
+            (self.due, self.answer_by) = (Some(Stamp::default()), Some(Stamp::default()));
+        }
+    }
+
+    pub fn deferral(&self) -> Duration {
+        if self.bulk.is_some() { Duration::ZERO } else { self.deferral }
+    }
+
     /// How many gaps of the pace a request cell takes. Requests that left together would fetch their replies in one burst.
     pub fn weight(&self) -> u32 {
         self.cueing.map_or(1, |it| it.weight)
@@ -137,17 +153,22 @@ impl Echo {
     }
 
     /// Has a question follow a backward cell that has just come. Cells that are `gap` apart may share one, but for the last.
-    pub fn follow(&mut self, now: Stamp, gap: Duration, reply_cells: usize, is_last: bool) {
+    /// That one comes with the time for which its question may go unanswered.
+    pub fn follow(&mut self, now: Stamp, gap: Duration, reply_cells: usize, last: Option<Duration>) {
         let by = match self.cueing {
             Some(cueing) => self.asked + cueing.interval(),
-            None if is_last || gap >= self.wait => Stamp::default(),
+            None if last.is_some() || gap >= self.wait => Stamp::default(),
             None => now + self.wait,
         };
         self.due = Some(self.due.map_or(by, |due| due.min(by)));
-        if is_last {
+        if let Some(deferral) = last {
             // An answer would take a cell's place in a download, and the next request's cue will list this arrival too.
             let download = self.bulk.filter(|it| it.weight > 1 && reply_cells > 1);
-            let by = download.map_or(Stamp::default(), |it| now + it.every + self.wait);
+            let by = match download {
+                Some(download) => now + download.every + self.wait,
+                None if deferral.is_zero() => Stamp::default(),
+                None => now + deferral,
+            };
             self.answer_by = Some(self.answer_by.map_or(by, |earlier| earlier.min(by)));
         }
     }
@@ -194,7 +215,8 @@ impl Echo {
         let late_us = if self.bulk.is_some_and(|it| it.weight == 1) { cue.late_us } else { 0 };
         let age =
             Duration::from_micros((now.at_most_since(cue.came).as_micros() as u64).saturating_add_signed(late_us));
-        match (age <= self.cueing.map_or(self.wait, |it| it.oldest), cue.cells > 0) {
+        let life = if cue.cells > 0 && self.bulk.is_none() { self.wait.max(self.cue_life) } else { self.wait };
+        match (age <= self.cueing.map_or(life, |it| it.oldest), cue.cells > 0) {
             (true, true) => self.stale_cues = 0,
             (true, false) => {}
             (false, true) if self.stale_cues == MOST_STALE => {}

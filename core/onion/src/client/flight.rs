@@ -183,6 +183,10 @@ impl Flight {
         self.replied.filter(|_| !self.is_probe())
     }
 
+    pub fn lacks_only_answers(&self) -> bool {
+        self.replied.is_some() && self.unpaired.is_empty()
+    }
+
     pub fn has_query(&self) -> bool {
         self.ask == Some(Ask::Query)
     }
@@ -271,7 +275,7 @@ impl Flight {
         }
         (self.replied, self.left_us) = (self.reply.is_whole().then_some(now), self.left_us.max(cell.left_us));
         match (self.reply.is_whole(), chunk.index + 1 == chunk.count) {
-            (true, _) => self.wait(Awaiting::Timings, now + shared.grace()),
+            (true, _) => self.wait(Awaiting::Timings, now + shared.grace() + self.deferral(shared)),
             (false, true) => self.wait(Awaiting::Stragglers, now + shared.overtaking()),
             (false, false) => self.wait(Awaiting::Reply, now + shared.timeout()),
         }
@@ -288,10 +292,17 @@ impl Flight {
         self.pairs.request(request_cell, cell, held).unwrap_or_else(|flaw| self.spoil(flaw, shared));
     }
 
+    /// How long the question after its reply may go unanswered. Only payload with one cell each way waits so.
+    fn deferral(&self, shared: &CircuitState) -> Duration {
+        let is_short = !self.is_probe() && self.cells == 1 && self.reply.received().len() == 1;
+        shared.echo.as_ref().filter(|_| is_short).map_or(Duration::ZERO, |echo| echo.deferral())
+    }
+
     fn await_echo(&mut self, cell: Arrival, gap: Duration, shared: &mut CircuitState) {
+        let deferral = self.deferral(shared);
         if let Some(echo) = shared.echo.as_mut().filter(|_| self.flaw.is_none()) {
             self.pairs.await_echo(cell, echo.next_number());
-            echo.follow(cell.now, gap, self.reply.received().len(), self.reply.is_whole());
+            echo.follow(cell.now, gap, self.reply.received().len(), self.reply.is_whole().then_some(deferral));
         }
     }
 

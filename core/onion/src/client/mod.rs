@@ -8,6 +8,7 @@ mod handshake_times;
 mod pairs;
 mod passage;
 mod planted;
+mod riding;
 mod route;
 mod transmit;
 

@@ -13,6 +13,10 @@ use crate::shape::Shape;
 use crate::stamping::Stamps;
 use crate::timing::{Turn, echo_us, elapsed_us, later_stage_us, own_stage_us};
 
+/// A first stage that took longer excludes no place on Earth. If the cell's own question was lost, such a time says only when
+/// she next asked, and would pass for a queue.
+const UNPROVABLE_US: u32 = 200_000;
+
 /// A cell from the endpoint, whose every layer has opened.
 #[derive(Clone, Copy)]
 pub struct Arrival {
@@ -108,6 +112,9 @@ impl Pairs {
         for cell in &self.unechoed {
             let Some(arrived) = answer.arrivals.iter().find(|arrived| arrived.number >= cell.question) else { break };
             let echo_us = planted::reply_echo(echo_us(cell.left_us, arrived.at_us)).ok_or(Flaw::Impossible)?;
+            if arrived.number != cell.question && echo_us > UNPROVABLE_US {
+                return Err(Flaw::NoEcho);
+            }
             self.stages_us[0] = self.stages_us[0].max(echo_us);
             ended += 1;
         }

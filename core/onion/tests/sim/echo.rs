@@ -50,6 +50,47 @@ fn one_question_ends_a_round_trip_and_cues_the_next() {
 }
 
 #[test]
+fn a_deferred_answer_comes_with_the_next_cue_or_in_the_end_and_lengthens_no_time() {
+    for shape in SHAPES {
+        let mut net = echoed(14, shape);
+        net.client.defer_answers(ms(900));
+        let least_us = net.least_us()[0];
+        for tag in 1..=10 {
+            net.send(request(400, 400), tag);
+            net.run(ms(300));
+            assert_eq!(net.client.untimed().count(), 1);
+        }
+        let answers = |net: &Network| net.log.iter().filter(|packet| (packet.to, packet.tag) == (CLIENT, 0)).count();
+        assert_eq!(answers(&net), 10);
+        net.run(ms(1_000));
+        assert_eq!((answers(&net), net.client.untimed().count()), (11, 0));
+        for trip in 0..10 {
+            let timed = net.outcome(trip).unwrap();
+            assert!(timed.stages[0] < least_us + 50, "{timed:?}");
+            net.check_against_the_log(u64::from(trip) + 1, &request(400, 400), timed);
+        }
+    }
+}
+
+#[test]
+fn a_deferred_answer_can_be_had_at_once_and_hides_no_detour_or_lost_question() {
+    for (shape, loses) in SHAPES.into_iter().flat_map(|shape| [(shape, false), (shape, true)]) {
+        let mut net = echoed(15, shape);
+        net.client.defer_answers(ms(900));
+        match loses {
+            true => net.drop_nth(1, |packet| (packet.link(), packet.purpose, packet.tag) == (0, Purpose::Forward, 0)),
+            false => delay_nth(&mut net, 0, ms(9), |packet| (packet.to, packet.tag) == (CLIENT, 1)),
+        }
+        let trip = net.send(request(400, 400), 1);
+        net.run(ms(500));
+        net.client.defer_answers(Duration::ZERO);
+        net.run(ms(100));
+        let added_ms = net.outcome(trip).map(|timed| (timed.stages[0] - net.least_us()[0]) / 1000);
+        assert_eq!(added_ms, if loses { Err(Flaw::NoEcho) } else { Ok(9) });
+    }
+}
+
+#[test]
 fn a_long_message_shares_its_questions_and_a_longer_wait_shares_more() {
     let questions = [(1, MAX_MESSAGE_BYTES, 0), (1, 4, MAX_MESSAGE_BYTES), (4, 4, MAX_MESSAGE_BYTES)];
     let questions = questions.map(|(wait_ms, bytes, reply_bytes)| {
@@ -108,9 +149,13 @@ fn wild_clock(rng: &mut StdRng, mut from: Duration) -> Vec<Warp> {
 #[test]
 fn in_a_storm_no_clock_of_hers_brings_a_time_below_the_truth() {
     let mut timed_count = 0;
-    for (seed, shape) in (0..45).zip(SHAPES.into_iter().cycle()) {
+    for (seed, shape) in (0..90).zip(SHAPES.into_iter().cycle()) {
         let (mut net, mut requests) = (echoed(seed, shape), Vec::new());
         (net.link, net.warps) = (Box::new(storm(seed)), wild_clock(&mut net.rng, net.time));
+        if seed >= 45 {
+            net.client.defer_answers(ms(900));
+            net.client.set_cue_life(ms(30));
+        }
         for tag in 1..=40 {
             let mut size = || *[4, 400, 1025, 9000].choose(&mut net.rng).unwrap();
             requests.push(request(size(), size() as u32));
@@ -127,7 +172,7 @@ fn in_a_storm_no_clock_of_hers_brings_a_time_below_the_truth() {
             }
         }
     }
-    assert!(timed_count > 900, "only {timed_count} were timed");
+    assert!(timed_count > 1_800, "only {timed_count} were timed");
 }
 
 #[test]

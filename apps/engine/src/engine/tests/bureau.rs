@@ -12,7 +12,7 @@ use alibi_protocol::advice::{Answer, Feedback, Plan, Route};
 use alibi_protocol::service::{Exchange, Failure, Reply, Request, ServiceList, Slice, Step, Token, Welcome};
 use alibi_protocol::{Claims, Contacts, Down, Lease, LeaseRequest, Moment, Up, Vouched, VouchedContacts};
 use alibi_records::merkle;
-use alibi_records::receipts::{Body, Claim, ClaimId, Context, NotSaved, Saved, SessionId};
+use alibi_records::receipts::{Body, Claim, ClaimId, Context, NotSaved, RunId, Saved, SessionId};
 use alibi_records::snapshot::{Anchors, Entry, Head, SignedHead};
 use alibi_records::volunteers::Volunteers;
 
@@ -54,6 +54,7 @@ pub struct Bureau {
     pub first_asker: Option<Handle>,
     pub open_shard: u16,
     pub log_down: bool,
+    pub log_delay: Duration,
     pub log_rejects: bool,
     pub receipts: BTreeMap<ClaimId, (Claim, Verdict)>,
     pub runs: usize,
@@ -148,7 +149,12 @@ impl Bureau {
             Up::Lease(request) => (self.lease(circuit, &request, now), self.lease_delay, request.answer_within_ms),
             Up::Plan { .. } if self.loses_plans && *self.first_asker.get_or_insert(circuit) == circuit => return,
             Up::Plan { nonce, .. } => (Down::Plan { nonce, answer: self.plan() }, Duration::ZERO, 0),
-            Up::Claims(claims) if !self.log_down => (self.save(circuit, &claims), COMMIT, claims.notice_within_ms),
+            Up::Claims(Claims { run, .. }) if self.is_saving(circuit, run.id(), now) => {
+                (Down::StillSaving(run.id()), Duration::ZERO, 0)
+            }
+            Up::Claims(claims) if !self.log_down => {
+                (self.save(circuit, &claims), COMMIT + self.log_delay, claims.notice_within_ms)
+            }
             Up::TryInbox(name) if self.services.contains(&name) => (Down::InboxTried { is_down: false }, COMMIT, 0),
             Up::TryInbox(_) if !self.services.is_empty() => {
                 (Down::NoSuchService { listed: Vec::new() }, Duration::ZERO, 0)
@@ -171,6 +177,11 @@ impl Bureau {
             _ => return,
         };
         self.answers.push((now + delay, circuit, answer, now + Duration::from_millis(within_ms.into())));
+    }
+
+    fn is_saving(&self, circuit: Handle, run: RunId, now: Stamp) -> bool {
+        let is_its = |answer: &Down| matches!(answer, Down::Saved(saved) if saved.run() == run);
+        self.answers.iter().any(|(ready, to, answer, _)| now < *ready && *to == circuit && is_its(answer))
     }
 
     pub fn head(&self, number: u64) -> (SignedHead, Anchors) {

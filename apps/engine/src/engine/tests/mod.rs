@@ -19,6 +19,7 @@ mod rebuilt;
 mod resting;
 mod rests;
 mod room;
+mod schedule;
 mod sim;
 mod start;
 mod storms;
