@@ -1,17 +1,16 @@
 //! What a client has measured of its path, and how fast it lets cells out.
 
-pub mod allowance;
 pub mod backlog;
-pub mod lateness;
-mod level;
+pub mod budget;
+pub mod door;
 mod look;
 pub mod own_link;
 pub mod pace;
 pub mod pacer;
 pub mod path;
 mod policer;
+pub mod queues;
 mod resends;
-pub mod reserve;
 mod size;
 pub mod slack;
 pub mod slowness;

@@ -14,8 +14,8 @@ use rand::Rng;
 
 use super::state::{Core, Phase};
 use crate::Refusal;
+use crate::congestion::budget::SET_UP_CELLS;
 use crate::congestion::slack;
-use crate::congestion::traffic::SET_UP_CELLS;
 use crate::routing::chooser::{Destination, Ending, Standpoint, Step};
 use crate::routing::circuit::{Circuit, Draw, Role};
 use crate::routing::health::TooLate;
@@ -44,7 +44,7 @@ impl Core {
     fn wants_circuit(&self, turn: &mut Turn) -> bool {
         let under_way = !matches!(self.progress.activity, Activity::Free);
         let sent = self.session.as_ref().map_or(0, Session::sent);
-        let is_affordable = !self.traffic.allowance.is_in_force(turn.now)
+        let is_affordable = !self.traffic.door.is_limited(turn.now)
             && self.progress.chooser.as_ref().is_some_and(|chooser| chooser.affords_standby(turn.now));
         (self.phase == Phase::Open || !self.offers.waiting.is_empty())
             && self.session_bar(turn).is_none()
@@ -161,7 +161,7 @@ impl Core {
             return None;
         }
         let circuit = &mut self.circuits[control];
-        let passes_probes = circuit.health.is_fit() && self.traffic.lateness.get().is_zero();
+        let passes_probes = circuit.health.is_fit() && self.traffic.queues.lateness().is_zero();
         if *asks > 0 {
             circuit.answer_overdue(turn);
         }
@@ -173,7 +173,7 @@ impl Core {
             self.progress.chooser()?.answered(turn.now, None, standpoint);
             return Some(Activity::Free);
         };
-        self.traffic.allowance.spend(SET_UP_CELLS);
+        self.traffic.budget.spend(SET_UP_CELLS);
         circuit.say(&Up::Plan { nonce: *nonce, request: (**request).clone() }, turn.now);
         (*asks, *until) = (*asks + 1, turn.after(circuit.wire.timeout() + Duration::from_millis(wait_ms)));
         None
@@ -207,7 +207,7 @@ impl Core {
             link: self.way.link(),
             ipv6_only: self.is_ipv6_only(),
             tolerant: choice.is_tolerant(),
-            expected_rtt: choice.predicted_rtt() + self.traffic.lateness.get(),
+            expected_rtt: choice.predicted_rtt() + self.traffic.queues.lateness(),
             brisk: self.expects_deaths(turn.now),
         };
         let session = self.session.get_or_insert_with(|| {
@@ -238,7 +238,7 @@ impl Core {
         }
         let rtts = if remembered.is_some() { 1 } else { 4 };
         self.dialer.defer(turn.now + rtts * tuning.expected_rtt + dial::STAGGER);
-        self.traffic.allowance.spend(SET_UP_CELLS);
+        self.traffic.budget.spend(SET_UP_CELLS);
         self.circuits.add(Some(circuit));
         Some(Activity::Built)
     }
@@ -306,6 +306,7 @@ impl Core {
             self.progress.enter(Activity::Free);
             self.progress.keep(self.profile.purpose != Purpose::SendAnyway, turn);
             circuit.spend_slack();
+            self.traffic.budget.refund_set_up();
             self.progress.chooser().into_iter().for_each(|chooser| self.traffic.pace.take_stock(chooser.stock()));
             self.take_on(id, turn);
         }

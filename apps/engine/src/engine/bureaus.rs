@@ -282,7 +282,7 @@ impl Core {
         let Some(((hops, choice), next)) = way.zip(next) else { return };
         let mut route = self.route_by(&hops, next);
         if self.turn_to(next.key, turn) {
-            route.expected_rtt = choice.predicted_rtt() + self.traffic.lateness.get();
+            route.expected_rtt = choice.predicted_rtt() + self.traffic.queues.lateness();
             self.progress.enter(Activity::Drawn { hops, choice });
         }
         self.dialer.defer(turn.now + 2 * route.expected_rtt + dial::STAGGER);

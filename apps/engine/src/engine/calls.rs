@@ -13,7 +13,6 @@ use alibi_records::receipts::Link;
 use rand::Rng;
 
 use super::state::{Core, Phase};
-use crate::congestion::traffic::SET_UP_CELLS;
 use crate::routing::circuit::{Circuit, Role};
 use crate::turn::Turn;
 
@@ -44,7 +43,7 @@ impl Core {
         let due = *self.calls.next_at.get_or_insert_with(|| turn.back_off(BETWEEN_CALLS, 0, BETWEEN_CALLS));
         let is_done_here = self.streams.is_done_at(active.endpoint);
         self.calls.had_connection |= !is_done_here;
-        if !(is_done_here && self.calls.had_connection || turn.reached(due)) || !self.traffic.allowance.allows(turn) {
+        if !(is_done_here && self.calls.had_connection || turn.reached(due)) || !self.traffic.budget.allows(turn) {
             return;
         }
         let (mut hops, made) = (proving.hops.clone(), self.calls.made);
@@ -58,7 +57,7 @@ impl Core {
     }
 
     pub(super) fn call(&mut self, route: &Route, link: Link, turn: &mut Turn) {
-        self.traffic.allowance.spend(SET_UP_CELLS);
+        self.traffic.budget.spend(1.0);
         let mut circuit = Circuit::bootstrap(route, link, &self.profile.identity, self.credential, turn);
         circuit.iter_mut().for_each(|circuit| circuit.is_call = true);
         self.circuits.add(circuit);

@@ -17,7 +17,7 @@ impl Core {
         let chance = Chance {
             idle,
             closing: closing || self.offers.are_awaited,
-            is_thrifty: self.traffic.allowance.has_met_queue(turn.now),
+            is_thrifty: self.traffic.queues.has_met_one(turn.now),
             ride: control.map(|control| self.circuits[control].ride(turn.now)).unwrap_or_default(),
             rtt: control.map(|control| self.circuits[control].rtt()).unwrap_or_default(),
             keys_wait: self.profile.item.is_some(),
@@ -36,7 +36,7 @@ impl Core {
             if self.outbox.expire(turn) {
                 circuit.answer_overdue(turn);
             }
-            self.outbox.send(circuit, &mut self.traffic.allowance, turn);
+            self.outbox.send(circuit, &mut self.traffic, turn);
         }
         if closing && self.is_idle() {
             self.circuits.close_all();

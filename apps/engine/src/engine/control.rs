@@ -9,7 +9,7 @@ use alibi_records::receipts::Link;
 
 use super::bureaus::errand;
 use super::state::{Core, Phase};
-use crate::congestion::traffic::SET_UP_CELLS;
+use crate::congestion::budget::SET_UP_CELLS;
 use crate::routing::circuit::{Circuit, Role};
 use crate::routing::dial::Call;
 use crate::routing::progress::Activity;
@@ -60,7 +60,8 @@ impl Core {
             let is_needed =
                 self.renewal.is_doubted || has_failed || matches!(self.progress.activity, Activity::Asking { .. });
             // A slow log or planner makes it seem silent too, until its first probe is back.
-            if is_needed && turn.reached(since + self.circuits[control].wire.timeout() + self.traffic.lateness.get()) {
+            if is_needed && turn.reached(since + self.circuits[control].wire.timeout() + self.traffic.queues.lateness())
+            {
                 self.dial(None, turn);
             } else {
                 self.try_tcp(turn);
@@ -129,10 +130,10 @@ impl Core {
             && self.phase != Phase::Closed
             && let Some(mut route) = self.dialer.dial(&call, link, racing, turn)
         {
-            route.expected_rtt += self.traffic.lateness.get();
+            route.expected_rtt += self.traffic.queues.lateness();
             route.brisk = self.expects_deaths(turn.now);
-            self.traffic.allowance.spend(SET_UP_CELLS);
-            self.dialer.delay(link, 2 * self.traffic.lateness.get());
+            self.traffic.budget.spend(SET_UP_CELLS);
+            self.dialer.delay(link, 2 * self.traffic.queues.lateness());
             self.circuits.add(Circuit::bootstrap(&route, link, &self.profile.identity, self.credential, turn));
         }
     }
@@ -158,7 +159,7 @@ impl Core {
         }
         let is_back = std::mem::replace(&mut self.dialer.is_cut_off, answering.is_none())
             && answering.is_some_and(|circuit| circuit.proving.is_none())
-            && !self.traffic.allowance.has_met_queue(now);
+            && !self.traffic.queues.has_met_one(now);
         let Some(chooser) = self.progress.chooser().filter(|_| is_back) else { return };
         // Behind a router, another network looks just like an outage.
         let was_refusing = chooser.is_refusing();

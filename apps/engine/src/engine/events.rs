@@ -13,12 +13,13 @@ use alibi_records::receipts::NotSaved;
 
 use super::state::Core;
 use crate::Event;
+use crate::congestion::traffic::Asked;
 use crate::routing::chooser::Ending as Left;
-use crate::routing::circuit::Role;
+use crate::routing::circuit::{Role, no_queue};
 use crate::routing::progress::{Activity, HeadStart};
 use crate::routing::{dial, standby};
 use crate::slot::Slot;
-use crate::turn::{Turn, micros};
+use crate::turn::{Turn, micros, time};
 
 /// No distance explains a circuit that takes longer to open.
 const CRAWL: Duration = Duration::from_secs(2);
@@ -66,9 +67,9 @@ impl Core {
                 if circuit.proving.is_none() {
                     self.prospects.delayed(circuit.endpoint, turn.now.at_least_since(circuit.built));
                 }
-                self.traffic.lateness.opened(circuit.rtt());
+                self.traffic.queues.opened(circuit.rtt());
                 // If relays answer at once, a long time was spent waiting for a hop that was silent.
-                self.traffic.lateness.is_crawling = circuit.built + CRAWL < turn.now && !self.dialer.had_quick_answer();
+                self.traffic.queues.is_crawling = circuit.built + CRAWL < turn.now && !self.dialer.had_quick_answer();
                 self.dialer.connected(turn);
                 let endpoint = circuit.endpoint;
                 if std::mem::take(&mut circuit.is_call) {
@@ -106,39 +107,51 @@ impl Core {
                 self.progress.chooser().into_iter().for_each(|chooser| chooser.suspects.clear(&circuit.relays));
                 if let (Some(timings), Some(proving)) = (timings, &circuit.proving) {
                     let queue = proving.queue(&timings, &circuit.health.slack);
-                    self.traffic.queued(queue, turn.now);
+                    self.traffic.answered(Asked::Probe, time(timings.rtt_us), queue, turn);
+                    if queue.is_zero() && circuit.role == Role::Standby {
+                        self.traffic.queues.prompt(turn.now);
+                    }
                 }
                 self.probed(id, timings, turn);
             }
-            WireEvent::Pong { hop, rtt } => {
-                // A relay that answers shows that the silence is not her own connection's.
-                self.traffic.last_heard = turn.now;
-                circuit.health.heard_relay(hop);
-                if let (Role::Trying, Some(proving), Some(chooser)) =
-                    (circuit.role, &mut circuit.proving, self.progress.chooser())
-                {
-                    chooser.pinged(&mut proving.choice, hop, micros(rtt));
-                }
-                if hop == 0
-                    && let Some(least) = self.progress.chooser().and_then(|it| it.least_ping(&circuit.relays[0]))
-                {
-                    self.traffic.allowance.entry_answered(rtt.saturating_sub(least));
-                }
-                if rtt <= circuit.rtt() {
-                    self.traffic.lateness.prompt(turn.now);
-                }
-                if let Some(queue) = rtt.checked_sub(circuit.wire.timeout()) {
-                    // The whole circuit has more links to queue at.
-                    self.traffic.queued(queue * (circuit.relays.len() as u32 + 1) / (hop as u32 + 1), turn.now);
-                }
-            }
-            WireEvent::Crowded { .. } if !circuit.is_chosen() => self.traffic.allowance.shed(turn),
+            WireEvent::Pong { hop, rtt } => self.ponged(id, hop, rtt, turn),
+            WireEvent::Crowded { .. } if !circuit.is_chosen() => self.traffic.budget.shed(turn),
             WireEvent::Crowded { hop } => self.leave(id, Left::Full { hop: hop as u8 }, turn),
             WireEvent::Control(bytes) => {
                 circuit.health.heard_endpoint(turn.now);
                 wire::read(&bytes).into_iter().for_each(|message| self.hear(id, message, turn));
             }
             WireEvent::Closed(ending) => self.closed(id, &ending, turn),
+        }
+    }
+
+    fn ponged(&mut self, id: LinkId, hop: usize, rtt: Duration, turn: &mut Turn) {
+        let circuit = &mut self.circuits[id];
+        // A relay that answers shows that the silence is not her own connection's.
+        self.traffic.last_heard = turn.now;
+        circuit.health.heard_relay(hop, turn);
+        let mut chooser = self.progress.chooser();
+        if let (Role::Trying, Some(proving), Some(chooser)) = (circuit.role, &mut circuit.proving, &mut chooser) {
+            chooser.pinged(&mut proving.choice, hop, micros(rtt));
+        }
+        let least = chooser.and_then(|it| it.least_ping(&circuit.relays[0])).filter(|_| hop == 0);
+        if least.is_some_and(|least| self.traffic.queues.entry_answered(rtt.saturating_sub(least))) {
+            return self.traffic.door.lift();
+        }
+        let usual = least.map_or(circuit.wire.timeout(), |least| least + no_queue(&circuit.health.slack));
+        match rtt.checked_sub(usual).filter(|_| !circuit.is_crowded()) {
+            Some(queue) if circuit.is_in_doubt() || rtt > circuit.wire.timeout() => {
+                // The whole circuit has more links to queue at.
+                let links = circuit.relays.len() as u32 + 1;
+                let (asked, queue) = if hop == 0 {
+                    (Asked::Entry { links }, queue)
+                } else {
+                    (Asked::Probe, queue * links / (hop as u32 + 1))
+                };
+                self.traffic.answered(if circuit.carries_bulk() { Asked::Bulk } else { asked }, rtt, queue, turn)
+            }
+            None if rtt <= circuit.rtt() => self.traffic.queues.prompt(turn.now),
+            _ => {}
         }
     }
 
@@ -242,7 +255,7 @@ impl Core {
         }
         let far_end = self.circuits[id].relays.len();
         if let Ending::Hop { hop, cause: Cause::Silent } = *ending {
-            self.traffic.lateness.timed_out(hop == far_end, turn.now);
+            self.traffic.queues.timed_out(hop == far_end, turn.now);
             self.suspect(id, hop, turn);
         }
         let endpoint = self.circuits[id].endpoint;
@@ -305,7 +318,7 @@ impl Core {
             self.circuits.in_role(Role::Standby).filter(|&standby| !self.circuits[standby].health.is_silent());
         for id in standby.into_iter().chain(self.circuits.ids().into_iter().filter(|&id| Some(id) != standby)) {
             let (any_heard, circuit) = (self.traffic.any_heard(turn.now), &mut self.circuits[id]);
-            if let Some(hop) = circuit.probe(any_heard, self.traffic.lateness.get(), &mut self.traffic.allowance, turn)
+            if let Some(hop) = circuit.probe(any_heard, self.traffic.queues.lateness(), &mut self.traffic.budget, turn)
             {
                 circuit.wire.close();
                 self.closed(id, &Ending::Hop { hop, cause: Cause::Silent }, turn);

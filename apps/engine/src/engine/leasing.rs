@@ -76,14 +76,14 @@ impl Core {
             riding,
             via,
             endpoint: self.circuits[via].endpoint,
-            timeout: self.circuits[via].wire.timeout() + ride_wait + self.traffic.lateness.get(),
+            timeout: self.circuits[via].wire.timeout() + ride_wait + self.traffic.queues.lateness(),
         };
         let overdue = self.renewal.is_overdue(via, turn.now);
-        if (riding || self.traffic.allowance.allows(turn))
+        if (riding || self.traffic.budget.allows(turn))
             && let Some(request) = self.renewal.request(&mut self.leases, &needs, turn)
         {
-            self.traffic.allowance.spend(f32::from(!riding));
-            let awaits_read = request.fresh && self.traffic.lateness.queued_until() <= turn.now;
+            self.traffic.budget.spend(f32::from(!riding));
+            let awaits_read = request.fresh && self.traffic.queues.queued_until() <= turn.now;
             self.listed.asked(&request);
             self.circuits[via].say(&Up::Lease(request), turn.now + ride_wait);
             if overdue {

@@ -45,10 +45,10 @@ impl Core {
         let was_shed = matches!(ending, Ending::Full { .. }) && circuit.role != Role::Trying;
         circuit.retire();
         if matches!(ending, Ending::Full { .. }) {
-            self.traffic.allowance.lift();
+            self.traffic.door.lift();
         }
         if was_shed {
-            self.traffic.allowance.shed(turn);
+            self.traffic.budget.shed(turn);
             // Its relays admitted the standby while it was idle, and a crowd that turned to theirs would overrun them.
             self.circuits
                 .in_role(Role::Standby)

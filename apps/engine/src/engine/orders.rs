@@ -58,7 +58,7 @@ impl Core {
 
     /// Takes word that the program has just been kept from running for so long.
     pub fn stalled(&mut self, time: Duration, now: Stamp, shared: &mut DriverState) {
-        self.traffic.allowance.stalled(time, &mut Turn::new(now, shared));
+        self.traffic.stalled(time, &mut Turn::new(now, shared));
     }
 
     /// From now on only a stream's closing leaves, so that its service learns of the cut.
@@ -105,7 +105,7 @@ impl Core {
 
     /// What she has learned of her own link, and of who answers, may be of another place.
     pub(super) fn forget_path(&mut self) {
-        (self.traffic.own_link, self.traffic.lateness) = Default::default();
+        (self.traffic.own_link, self.traffic.queues) = Default::default();
         self.traffic.pace.forget();
         self.dialer.start_afresh();
     }

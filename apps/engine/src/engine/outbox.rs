@@ -19,7 +19,7 @@ use alibi_prover::{Sealed, SignedClaim, Timed};
 use alibi_records::receipts::{Body, Claim, ClaimId, MAX_CLAIMS, NotSaved, RunId, Saved};
 
 use super::rhythm::{Overlap, Rhythm};
-use crate::congestion::allowance::Allowance;
+use crate::congestion::traffic::Traffic;
 use crate::routing::circuit::Circuit;
 use crate::routing::schedule::{Ride, Window};
 use crate::slot::{Kept, Slot};
@@ -333,13 +333,13 @@ impl Outbox {
     }
 
     /// Sends the runs that wait, once any of them is due.
-    pub fn send(&mut self, circuit: &mut Circuit, allowance: &mut Allowance, turn: &mut Turn) {
+    pub fn send(&mut self, circuit: &mut Circuit, traffic: &mut Traffic, turn: &mut Turn) {
         if self.queued.is_empty() {
             return;
         }
         let (ride, now, is_unhurried) =
             (circuit.ride(turn.now), turn.now, self.rhythm.sends_on(turn.now) && self.stalls == 0);
-        let thrift = if allowance.has_met_queue(now) { THRIFT } else { [Duration::ZERO; 2] };
+        let thrift = if traffic.queues.has_met_one(now) { THRIFT } else { [Duration::ZERO; 2] };
         let leisure = |signed: &Signed| signed.leisure.filter(|_| is_unhurried);
         let leaves_by = self.queued.iter().map(|signed| leisure(signed).map_or(now, |it| it.leaves_by + thrift[0]));
         let window = Window::until(leaves_by.min().unwrap_or(now));
@@ -351,10 +351,8 @@ impl Outbox {
         while let Some(signed) = self.queued.pop_front_if(|signed| {
             let is_shift = matches!(signed.claim.run().body, Body::Shift(_));
             self.flying.len() < most
-                && (ride.is_leaving() && self.flying.len() == before || is_shift || allowance.take_spare(turn))
+                && (ride.is_leaving() && self.flying.len() == before || is_shift || traffic.budget.take_for_claim(turn))
         }) {
-            // An Unproved round trip slows her down, however its claim leaves.
-            allowance.spend(f32::from(ride.is_leaving() && signed.marks.iter().any(|mark| mark.counted)));
             let sealed = signed.claim.context();
             let arrives = now + wait / 2 + circuit.rtt();
             let notice_within = leisure(&signed)

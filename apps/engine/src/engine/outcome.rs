@@ -15,6 +15,7 @@ use super::state::Core;
 use crate::Event;
 use crate::attempt::{Flight, Left};
 use crate::congestion::slack::slack_us;
+use crate::congestion::traffic::Asked;
 use crate::routing::chooser::Ending;
 use crate::routing::circuit::{Circuit, Role};
 use crate::routing::lookout::Doubt;
@@ -143,7 +144,7 @@ impl Core {
         };
         let Left { owed, first_payload, last_payload } = left.expect("only what has left is settled");
         let (tag, claim, replied, was_counted) = (attempt.offer.tag, owed.id(), owed.replied(), owed.is_counted());
-        self.learn_from(id, outcome.map(|(timings, _)| timings), cells, owed.is_spoiled(), turn);
+        self.learn_from(id, outcome.map(|(timings, _)| timings), (cells, attempt.is_bulk()), owed.is_spoiled(), turn);
 
         let Circuit { proving: Some(proving), endpoint, wire, .. } = &mut self.circuits[id] else { return };
         let timed = owed.finish(&proving.course, settled, cells, &self.leases, &mut self.counts, turn.now);
@@ -164,9 +165,10 @@ impl Core {
             }
             proving.lookout.proved(claim.seq);
             proving.lookout.in_time(trip, cells, turn.now);
-            self.reserve.piece_proved(if is_bulk { cells } else { 0 });
+            self.traffic.budget.earn(cells);
+            self.traffic.door.proved(turn.now);
             self.pause.proved();
-            self.traffic.lateness.in_time();
+            self.traffic.queues.in_time();
             self.prospects.proved(*endpoint);
             self.progress
                 .chooser()
@@ -197,12 +199,12 @@ impl Core {
         &mut self,
         id: LinkId,
         outcome: Result<Timings, Flaw>,
-        cells: u32,
+        (cells, is_bulk): (u32, bool),
         was_spoiled: bool,
         turn: &mut Turn,
     ) {
         let Circuit { proving: Some(proving), health, role, .. } = &mut self.circuits[id] else { return };
-        let queue = outcome.ok().map(|timings| proving.queue(&timings, &health.slack));
+        let queue = outcome.ok().map(|timings| (time(timings.rtt_us), proving.queue(&timings, &health.slack)));
         let slack_us = outcome.ok().and_then(|timings| proving.timed(timings, &mut health.slack));
         let is_held = matches!(role, Role::Active | Role::Standby);
         let surprise = slack_us.filter(|_| is_held).is_some_and(|slack_us| health.timed(slack_us, turn));
@@ -220,6 +222,9 @@ impl Core {
             (Ok(_) | Err(Flaw::TimedOut | Flaw::Closed), _) => service.unexplained += counts,
             (Err(_), _) => service.lost += counts,
         }
-        queue.into_iter().for_each(|queue| self.traffic.queued(queue, turn.now));
+        if let Some((rtt, queue)) = queue {
+            let asked = if slack_us >= Some(0) { Asked::Proved } else { Asked::Spoiled };
+            self.traffic.answered(if is_bulk { Asked::Bulk } else { asked }, rtt, queue, turn);
+        }
     }
 }

@@ -21,8 +21,6 @@ const MOST_WAITING: usize = 1024;
 /// How long all but the newest wait, once the client has said that it is blocked. More would only store up a surge for
 /// the end of the trouble.
 const BLOCKED_PATIENCE: Duration = Duration::from_secs(1);
-/// How long a message waits while excess is refused: about one cell's time on a slow link.
-const EXCESS_PATIENCE: Duration = Duration::from_millis(20);
 /// The time that a lease and a circuit may take, once the network answers again.
 const COMEBACK: Duration = Duration::from_secs(3);
 
@@ -33,19 +31,18 @@ impl Core {
         self.offers.are_awaited = false;
         self.streams.offered(&offer.request, now);
         let is_message = matches!(offer.request, Request::Message { .. });
-        self.traffic.allowance.offered(is_message, now);
-        let is_paced = self.traffic.allowance.holds_messages();
+        let messages = self.offers.waiting.partition_point(|it| !it.is_bulk());
+        let is_excess = is_message && !self.traffic.admits(messages, now);
         let cause = match &self.status {
             _ if self.phase != Phase::Open => Refusal::Closed,
             // Streams keep to their window.
-            _ if is_message && self.offers.waiting.partition_point(|it| !it.is_bulk()) >= MOST_WAITING => {
-                Refusal::Congested
-            }
+            _ if is_message && messages >= MOST_WAITING => Refusal::Congested,
             Status::Blocked { cause, barred: true } => cause.clone(),
             // Neither this nor one behind another that is held needs a turn. A burst's turns would take much of the machine.
-            _ if is_message && is_paced && self.traffic.allowance.refuses_excess(now) => Cause::Busy.into(),
+            _ if is_excess => Cause::Busy.into(),
             _ => {
-                let is_held = is_paced && self.offers.waiting.front().is_some_and(Attempt::is_message);
+                let is_held =
+                    self.traffic.door.is_limited(now) && self.offers.waiting.front().is_some_and(Attempt::is_message);
                 shared.offers += 1;
                 self.offers.wait_again(Attempt {
                     offer,
@@ -107,7 +104,7 @@ impl Core {
             Some(trouble) if trouble != Refusal::NoCircuit => trouble,
             // Another bureau may be serving her plans. Only its answers show that the silence is not her own link's.
             _ if self.bureau_was_silent && reaches(false) && !reaches(true) => Refusal::BureauSilent,
-            _ if self.traffic.lateness.is_crawling => Refusal::RelaysAnswerLate,
+            _ if self.traffic.queues.is_crawling => Refusal::RelaysAnswerLate,
             _ if was_cut_off => Refusal::NoCircuit,
             _ => cause,
         }
@@ -142,7 +139,7 @@ impl Core {
             return Err(Refusal::NotOpened(self.outbox.trouble()));
         }
         self.questions.trouble(circuit.endpoint).map_or(Ok(()), Err)?;
-        let full = self.outbox.full(self.traffic.allowance.is_swamped(turn.now), turn.now);
+        let full = self.outbox.full(self.traffic.is_swamped(turn.now), turn.now);
         full.map_or(Ok(id), |why| Err(Refusal::OutboxFull(why)))
     }
 
@@ -211,7 +208,7 @@ impl Core {
             bar.clone().map_or_else(|| self.ready_circuit(turn), Err).map_err(|cause| self.traced(cause, turn.now));
         self.report(&ready, bar.is_some(), turn);
         if let (Err(Refusal::OutboxFull(_)), Some(active)) = (&ready, self.circuits.in_role(Role::Active))
-            && self.traffic.allowance.traces_queue(turn)
+            && self.traffic.queues.is_trace_due(turn)
         {
             self.circuits[active].wire.ping(0);
         }
@@ -239,8 +236,8 @@ impl Core {
                     || matches!(cause, Refusal::TooLarge | Refusal::BureauChanged);
             let patience = if is_retry {
                 PATIENCE
-            } else if attempt.is_message() && self.traffic.allowance.refuses_excess(turn.now) {
-                EXCESS_PATIENCE
+            } else if let Some(patience) = self.traffic.door.patience(turn.now).filter(|_| attempt.is_message()) {
+                patience
             } else if blocked && !self.offers.waiting.is_empty() {
                 BLOCKED_PATIENCE
             } else {
@@ -284,7 +281,9 @@ impl Core {
         {
             return Some((attempt, Refusal::BureauChanged));
         }
-        if attempt.is_message() && !self.traffic.allowance.allows_message(turn) {
+        // More payload would only be spoiled, or lost, with that which is overdue.
+        let is_unheard = circuit.wire.has_query() && self.traffic.budget.is_unheard();
+        if attempt.is_message() && (is_unheard || !self.traffic.door.allows(turn)) {
             return Some((attempt, Cause::Busy.into()));
         }
         let with_others = proving.choice.is_crowded() || circuit.built < attempt.since;
@@ -295,7 +294,7 @@ impl Core {
         {
             return Some((attempt, Refusal::Congested));
         }
-        self.traffic.allowance.spend(f32::from(attempt.is_message()));
+        self.traffic.door.spend(f32::from(attempt.is_message()));
         let request = attempt.offer.request.encode(message);
         let cells = proving.course.cells(&request);
         match proving.gate.send(&mut circuit.wire, clearance, request, attempt.offer.tag, turn.now) {

@@ -99,7 +99,7 @@ impl Core {
         while probing.probes.len() as u32 <= wanted
             && (probing.sent <= wanted && !circuit.health.is_silent() || circuit.health.is_fit())
             && turn.reached(probing.next_at)
-            && self.traffic.allowance.take(turn)
+            && self.traffic.budget.take(turn)
             && let Ok(trip) = circuit.wire.probe(turn.now)
         {
             probing.probes.push((trip, turn.after(circuit.wire.timeout() + 2 * circuit.wire.cue_time())));
@@ -123,6 +123,10 @@ impl Core {
         probing.probes.remove(at);
         let in_time = outcome.is_ok_and(|timings| self.counts.probed(&proving.course, &timings));
         probing.misses += u32::from(!in_time);
+        if in_time {
+            // It stands for a cell of a piece.
+            self.traffic.budget.earn(1);
+        }
         if let Ok(timings) = outcome {
             turn.tell(Event::Rest {
                 relays: circuit.relays.clone(),

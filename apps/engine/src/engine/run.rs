@@ -7,7 +7,8 @@ use alibi_onion::{LinkId, Outgoing};
 use alibi_records::receipts::Link;
 
 use super::state::{Core, Phase};
-use crate::routing::circuit::Role;
+use crate::congestion::traffic::Traffic;
+use crate::routing::circuit::{Circuit, Role};
 use crate::turn::{DriverState, Turn};
 
 /// Left alone, each list would stay as large as its worst moment ever made it. This waits for a turn that is taken anyway.
@@ -31,11 +32,10 @@ impl Core {
         };
         let (taken, prompt) = (circuit.wire.receive(now, datagram), circuit.wire.take_prompt());
         if prompt {
-            self.traffic.lateness.prompt(now);
+            self.traffic.queues.prompt(now);
         }
         if taken || prompt {
             self.traffic.last_heard = now;
-            self.traffic.allowance.heard();
         }
         taken
     }
@@ -45,13 +45,15 @@ impl Core {
         let turn = &mut Turn::new(now, shared);
         self.circuits.iter_mut().for_each(|circuit| circuit.wire.tick(now));
         self.drain(turn);
-        self.circuits.iter_mut().for_each(|circuit| circuit.mind_queries(&mut self.traffic.allowance, turn));
+        self.mind_silence(now);
+        self.circuits.iter_mut().for_each(|circuit| circuit.mind_queries(&mut self.traffic.budget, turn));
         while self.phase != Phase::Closed && !self.rests(turn) {
             // Silent circuits' probes could use up all that she allows herself. They come first only if a queue may be why.
-            if !self.traffic.allowance.has_met_queue(now) {
+            if !self.traffic.queues.has_met_one(now) {
                 self.try_tcp(turn);
             }
             self.mind_rests(turn);
+            self.mind_silence(now);
             self.check_circuits(turn);
             self.mind_connections(turn);
             self.mind_comeback(now);
@@ -69,8 +71,17 @@ impl Core {
                 break;
             }
         }
+        self.traffic.end_turn(now);
         self.set_gates(turn);
         self.wake = turn.wake;
+    }
+
+    /// She is unheard while a circuit is in doubt that a queue could explain, and no prompt answer has ruled one out.
+    fn mind_silence(&mut self, now: Stamp) {
+        let Traffic { budget, door, queues, last_heard, .. } = &mut self.traffic;
+        let may_queue = |it: &Circuit| door.is_limited(now) || *last_heard + it.rtt() < now;
+        let is_unheard = self.circuits.iter().any(|it| it.is_in_doubt() && may_queue(it)) && !queues.was_prompt(now);
+        budget.mind_silence(is_unheard, now);
     }
 
     /// Hands out the packets to send, and returns when the next turn is due. They must leave after `now` was read.

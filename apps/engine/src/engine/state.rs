@@ -17,7 +17,6 @@ use super::calls::Calls;
 use super::offers::Offers;
 use super::outbox::Outbox;
 use crate::attempt::PATIENCE;
-use crate::congestion::reserve::Reserve;
 use crate::congestion::traffic::Traffic;
 use crate::routing::circuit::Role;
 use crate::routing::circuits::Circuits;
@@ -60,7 +59,6 @@ pub struct Core {
     pub(super) outbox: Outbox,
     pub(super) questions: Questions,
     pub(super) traffic: Traffic,
-    pub(super) reserve: Reserve,
 
     pub(super) circuits: Circuits,
     pub(super) dialer: Dialer,
@@ -162,8 +160,7 @@ impl Core {
             offers: Offers::default(),
             outbox: Outbox::new(kept),
             questions: Questions::default(),
-            traffic: Traffic::new(&profile.identity.public(), now),
-            reserve: Reserve::default(),
+            traffic: Traffic { last_heard: now, ..Traffic::default() },
             circuits: Circuits::default(),
             dialer,
             way: Way::default(),
@@ -247,7 +244,7 @@ impl Core {
 
     /// Whether relays have just died in a network that is quick, so that a silent route is more likely dead than slow.
     pub(super) fn expects_deaths(&self, now: Stamp) -> bool {
-        self.traffic.lateness.is_quick(now)
+        self.traffic.queues.is_quick(now)
             && self.progress.chooser.as_ref().is_some_and(|chooser| chooser.suspects.any())
     }
 }

@@ -28,12 +28,10 @@ impl Core {
                 signed.into_iter().for_each(|signed| self.outbox.alert(signed, turn));
             }
             if is_open
-                && let has_met_queues = self.traffic.allowance.has_met_queues(turn.now)
+                && let has_met_queues = self.traffic.door.is_overloaded(turn.now)
                 && let Some(price) = lookout.probe_due(!health.is_fit(), has_met_queues, turn)
-                && self.reserve.take(price, turn.now)
+                && self.traffic.budget.take_for_look(price.cells(), turn.now)
             {
-                // Whatever else would have left waits for longer instead.
-                self.traffic.allowance.spend(1.0);
                 lookout.probing(wire.probe(turn.now).ok());
             }
         }

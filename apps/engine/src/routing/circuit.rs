@@ -18,7 +18,7 @@ use super::lookout::Lookout;
 use super::schedule::Ride;
 use crate::Outlook;
 use crate::attempt::{Attempt, Flight, Memory};
-use crate::congestion::allowance::Allowance;
+use crate::congestion::budget::Budget;
 use crate::congestion::own_link::Service;
 use crate::congestion::path::Path;
 use crate::congestion::slack::{Slack, slack_us};
@@ -137,7 +137,7 @@ impl Proving {
         if self.choice.is_crowded() {
             return Duration::ZERO;
         }
-        time(timings.rtt_us.saturating_sub(self.least_rtt_us).saturating_sub(NO_QUEUE_US + slack.reach_us() as u32))
+        time(timings.rtt_us.saturating_sub(self.least_rtt_us)).saturating_sub(no_queue(slack))
     }
 
     /// Whether its verdicts may come late. One that has lost several is near its count, and must hear of the next at once.
@@ -172,6 +172,11 @@ impl Proving {
                 .map(|rate| (rate * f64::from(path.cell_bytes)) as u64),
         }
     }
+}
+
+/// How much later than the quickest an answer may be that met no queue.
+pub fn no_queue(slack: &Slack) -> Duration {
+    time(NO_QUEUE_US + slack.reach_us() as u32)
 }
 
 /// What a circuit that is to carry payload is built from.
@@ -291,6 +296,21 @@ impl Circuit {
         matches!(self.role, Role::Active | Role::Standby | Role::Trying)
     }
 
+    pub fn is_crowded(&self) -> bool {
+        self.proving.as_ref().is_some_and(|proving| proving.choice.is_crowded())
+    }
+
+    /// Whether an answer that should have come has not, or has come late, and her own bulk does not explain that.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_open()
+            && (self.wire.has_query() || self.health.is_silent() || self.health.is_late())
+            && !self.carries_bulk()
+    }
+
+    pub fn carries_bulk(&self) -> bool {
+        self.proving.iter().flat_map(|it| it.flights.values()).any(|flight| flight.attempt.is_bulk())
+    }
+
     pub fn has_flights(&self) -> bool {
         self.proving.as_ref().is_some_and(|proving| !proving.flights.is_empty())
     }
@@ -397,12 +417,11 @@ impl Circuit {
     }
 
     /// Lets it ask after overdue replies, if that is allowed. While it is silent, its probes do the asking.
-    pub fn mind_queries(&mut self, allowance: &mut Allowance, turn: &mut Turn) {
+    pub fn mind_queries(&mut self, budget: &mut Budget, turn: &mut Turn) {
         let wanted = self.wire.has_query() && !self.health.is_silent();
-        if wanted {
-            allowance.overdue(turn.now);
-        }
-        self.wire.hold_queries(!(wanted && allowance.take(turn)));
+        // Bulk can lose so many cells that only its proofs should pay for asking after them.
+        let asks = wanted && if self.carries_bulk() { budget.take(turn) } else { budget.take_for_query(turn) };
+        self.wire.hold_queries(!asks);
     }
 
     /// Sends the probe that is due. Returns the first hop that does not answer, once it is given up for dead.
@@ -410,7 +429,7 @@ impl Circuit {
         &mut self,
         any_heard: Option<Stamp>,
         lateness: Duration,
-        allowance: &mut Allowance,
+        budget: &mut Budget,
         turn: &mut Turn,
     ) -> Option<usize> {
         self.is_open().then_some(())?;
@@ -420,11 +439,22 @@ impl Circuit {
         }
         // Its handshakes were allowed, and would only be wasted while its first probe waited.
         let is_first = self.role == Role::Trying && self.health.probes == 0;
-        if self.health.is_due(turn) && (is_first || allowance.take(turn)) {
+        if budget.is_unheard() && self.is_in_doubt() && !budget.is_quiet(turn) {
+            // Every other client may be asking too. A ping takes a quarter of a probe's packets, and shows a queue sooner.
+            if self.health.hails(timeout, turn) {
+                self.wire.ping(0);
+            }
+            if self.health.is_silent() {
+                return None;
+            }
+        }
+        // A standby that is prompt shows that the other circuit's trouble is its own.
+        let is_first = is_first || self.role == Role::Standby && self.health.probes == 0;
+        if self.health.is_due(turn) && (is_first || budget.take(turn)) {
             let pinged = self.health.probe(timeout, any_heard, turn);
             self.wire.probe(turn.now).ok();
             // A ping goes half of the way on average.
-            allowance.spend(pinged as f32 / 2.0);
+            budget.spend(pinged as f32 / 2.0);
             let is_new = self.role == Role::Trying && self.health.probes <= PINGED_PROBES;
             let curious = self.proving.as_ref().filter(|_| is_new).map_or(0, |proving| proving.choice.pinged_hops);
             (0..pinged.max(curious)).for_each(|hop| self.wire.ping(hop));

@@ -55,6 +55,8 @@ pub struct Health {
     give_up_at: Stamp,
     silence: Option<Silence>,
     heeds_warnings_at: Stamp,
+    hail_at: Stamp,
+    is_hailing: bool,
     pub last_heard: Stamp,
 }
 
@@ -94,6 +96,8 @@ impl Health {
             give_up_at: now,
             silence: None,
             heeds_warnings_at: now,
+            hail_at: now,
+            is_hailing: false,
             last_heard: now,
         }
     }
@@ -175,7 +179,28 @@ impl Health {
         (self.last_heard, self.silence) = (now, None);
     }
 
-    pub fn heard_relay(&mut self, hop: usize) {
+    /// Whether it is unfit, although it has passed, or since a probe was late.
+    pub fn is_late(&self) -> bool {
+        !self.is_fit() && (self.passed || self.last_miss_us.is_some())
+    }
+
+    /// Whether to ping the entry now, in place of a probe or a query.
+    pub fn hails(&mut self, timeout: Duration, turn: &mut Turn) -> bool {
+        let hails = if self.is_silent() { self.is_due(turn) } else { turn.reached(self.hail_at) };
+        if hails && self.is_silent() {
+            self.probe(timeout, None, turn);
+            self.is_hailing = true;
+        } else if hails {
+            self.hail_at = turn.after(timeout);
+        }
+        hails
+    }
+
+    pub fn heard_relay(&mut self, hop: usize, turn: &mut Turn) {
+        // The probe that the ping stood for may leave now.
+        if std::mem::take(&mut self.is_hailing) && self.is_silent() {
+            (self.awaited, self.probe_at) = (false, turn.after(Duration::ZERO));
+        }
         self.silence.iter_mut().for_each(|silence| silence.answered = silence.answered.max(hop + 1));
     }
 

@@ -13,7 +13,6 @@ use alibi_onion::client::Trip;
 use alibi_proof::StageTimes;
 use alibi_records::receipts::{AllClear, MAX_CLAIMS, Shift};
 
-use crate::congestion::reserve::Price;
 use crate::congestion::slack::Slack;
 use crate::turn::Turn;
 
@@ -33,6 +32,19 @@ const BETWEEN_ALL_CLEARS: Duration = Duration::from_secs(1);
 const LOOKS: u8 = 7;
 /// A circuit that answers none of so many probes in a row is silent, which is no shift.
 const MOST_UNANSWERED: u8 = 3;
+
+#[derive(Clone, Copy)]
+pub enum Price {
+    Usual,
+    /// For a probe of a circuit that may be in a queue.
+    High,
+}
+
+impl Price {
+    pub fn cells(self) -> f32 {
+        if matches!(self, Self::High) { 4.0 } else { 1.0 }
+    }
+}
 
 #[derive(Default)]
 pub struct Lookout {

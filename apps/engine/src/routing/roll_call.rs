@@ -28,6 +28,8 @@ const PROMPT: Duration = Duration::from_millis(600);
 /// From the first call until all have been called, and a circuit through one that answered has had time to open.
 const FAIR_TRY: Duration = Duration::from_secs(2);
 const SILENT_CALLS: u32 = 8;
+/// The challenges to one relay whose answers are still taken.
+const AWAITED: usize = 4;
 
 #[derive(Default)]
 pub struct RollCall {
@@ -41,7 +43,7 @@ pub struct RollCall {
     first_answer_at: Option<Stamp>,
     /// Whether a prompt answer has come since the call before the latest.
     prompt: [bool; 2],
-    /// Whether a relay answered its first challenge promptly. A later answer may be a late one to an earlier challenge.
+    /// Whether a relay answered its first challenge promptly.
     pub was_quick: bool,
     /// How soon an answer is prompt, on its link.
     prompt_within: Duration,
@@ -55,9 +57,8 @@ struct Called {
     is_last_resort: bool,
     nonce: u64,
     due: bool,
-    /// When its latest challenge left, until that is answered.
-    sent: Option<Stamp>,
-    first_sent: Option<Stamp>,
+    /// The nonces of its latest challenges, and when each left. Under one nonce, a late answer could pass for a prompt one.
+    challenges: Vec<(u64, Option<Stamp>)>,
     answered: bool,
 }
 
@@ -77,7 +78,9 @@ impl RollCall {
         }
         let strangers = match self.calls {
             0 => FIRST_CALLED,
-            1 if !self.is_answered() => self.roll.iter().filter(|it| it.sent.is_none()).count().max(FIRST_CALLED),
+            1 if !self.is_answered() => {
+                self.roll.iter().filter(|it| it.challenges.is_empty()).count().max(FIRST_CALLED)
+            }
             _ => 2 - usize::from(self.is_answered()),
         };
         let is_desperate = self.calls > 0 && !self.is_answered();
@@ -86,7 +89,7 @@ impl RollCall {
                 |it: &&mut Called| it.answered == answered && (answered || is_desperate || !it.is_last_resort);
             self.roll.iter_mut().filter(is_wanted).take(count).for_each(|it| it.due = true);
         }
-        self.roll.iter().filter(|it| it.due).for_each(|it| turn.open(LinkId(it.nonce), link, it.relay));
+        self.roll.iter_mut().filter(|it| it.due).for_each(|it| it.challenge(link, turn));
         self.roll.sort_by_key(|called| called.due);
         self.next_at = Some(turn.back_off(FIRST_WAIT, self.calls, LONGEST_WAIT));
         self.unanswered += 1;
@@ -106,15 +109,17 @@ impl RollCall {
 
     /// Forgets who has answered.
     pub fn end(&mut self, turn: &mut Turn) {
-        std::mem::take(self).roll.iter().for_each(|called| turn.forget(LinkId(called.nonce)));
+        let roll = std::mem::take(self).roll;
+        let nonces = roll.iter().flat_map(|it| it.challenges.iter().map(|(nonce, _)| *nonce).chain([it.nonce]));
+        nonces.for_each(|nonce| turn.forget(LinkId(nonce)));
     }
 
     pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
         for called in self.roll.iter_mut().filter(|called| called.due) {
-            let bytes = Challenge { node: called.relay.key, nonce: called.nonce }.encode();
+            let Some((nonce, sent)) = called.challenges.last_mut() else { continue };
+            let bytes = Challenge { node: called.relay.key, nonce: *nonce }.encode();
             out(Outgoing { to: called.relay.address, bytes: &bytes, tag: 0, purpose: Purpose::Survey });
-            (called.due, called.sent) = (false, Some(now));
-            called.first_sent.get_or_insert(now);
+            (called.due, *sent) = (false, Some(now));
         }
         self.directions.iter_mut().for_each(|directions| directions.transmit(out));
     }
@@ -123,9 +128,13 @@ impl RollCall {
     pub fn receive(&mut self, datagram: &[u8], now: Stamp) -> bool {
         self.directions.iter_mut().for_each(|directions| directions.receive(datagram));
         let (nonce, was_silent) = (Answer::decode(datagram).map(|answer| answer.nonce), !self.is_answered());
-        if let Some(called) = self.roll.iter_mut().find(|called| Some(called.nonce) == nonce) {
-            self.prompt[0] |= called.sent.take().is_some_and(|sent| now < sent + self.prompt_within);
-            self.was_quick |= called.first_sent.is_some_and(|sent| now < sent + self.prompt_within);
+        for called in &mut self.roll {
+            let Some((_, sent)) = called.challenges.iter_mut().rfind(|(ours, _)| Some(*ours) == nonce) else {
+                continue;
+            };
+            let is_prompt = sent.take().is_some_and(|sent| now < sent + self.prompt_within);
+            self.prompt[0] |= is_prompt;
+            self.was_quick |= is_prompt && called.challenges.len() == 1;
             (called.answered, self.unanswered) = (true, 0);
             self.first_answer_at.get_or_insert(now);
         }
@@ -179,6 +188,20 @@ impl RollCall {
 impl Called {
     fn new(relay: Peer, is_last_resort: bool, turn: &mut Turn) -> Self {
         let nonce = turn.shared.random.random();
-        Self { relay, is_last_resort, nonce, due: false, sent: None, first_sent: None, answered: false }
+        Self { relay, is_last_resort, nonce, due: false, challenges: Vec::new(), answered: false }
+    }
+
+    /// Readies a challenge. By TCP all go by one connection, and so under one nonce.
+    fn challenge(&mut self, link: Link, turn: &mut Turn) {
+        let is_new = link == Link::Udp && !self.challenges.is_empty();
+        let nonce = if is_new { turn.shared.random.random() } else { self.nonce };
+        if self.challenges.len() == AWAITED
+            && let (oldest, _) = self.challenges.remove(0)
+            && oldest != self.nonce
+        {
+            turn.forget(LinkId(oldest));
+        }
+        self.challenges.push((nonce, None));
+        turn.open(LinkId(nonce), link, self.relay);
     }
 }

@@ -61,21 +61,9 @@ fn passing_queue_costs_a_circuit(&seed: &u64) -> bool {
 }
 
 #[test]
-fn of_thousands_of_passing_queues_only_one_costs_a_circuit() {
-    let changed: Vec<_> = (200..3_200).filter(passing_queue_costs_a_circuit).collect();
-    assert!(changed.len() <= 1, "{changed:?}");
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_no_passing_queue_costs_a_circuit() {
-    assert!(!passing_queue_costs_a_circuit(&2362), "a known issue: the standby was the first to find the queue gone");
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_no_passing_queue_is_taken_for_a_detour() {
-    assert!(!passing_queue_costs_a_circuit(&23469), "a known issue: times that agree by chance look like a detour");
+fn of_thousands_of_passing_queues_none_costs_a_circuit() {
+    let changed: Vec<_> = (200..3_200).chain([23_469]).filter(passing_queue_costs_a_circuit).collect();
+    assert_eq!(changed, [0; 0]);
 }
 
 #[test]

@@ -51,6 +51,7 @@ const SLOW_SPELL: Duration = Duration::from_secs(90);
 /// One who has proved knows that there is a way. So many of her refusals stand no longer than the second.
 const DOUBTED_REFUSALS: u8 = 20;
 const LONGEST_DOUBTED_REFUSAL: Duration = Duration::from_secs(15);
+const LONGEST_AFTER_A_QUEUE: Duration = Duration::from_secs(3);
 /// No change of load makes up this much.
 const FAR_TOO_SLOW_US: u32 = 5_000;
 /// A planner may need three to find her, and stops asking once she has pinged enough.
@@ -374,6 +375,10 @@ impl Chooser {
         outcome.into_iter().for_each(|outcome| self.report(choice, outcome));
         let in_a_crowd = cause == Cause::Busy && (route.crowded || self.trouble == Some(Cause::Busy));
         let wait = self.budget.spend(tries, now).max(if in_a_crowd { LEAST_WAIT_IN_A_CROWD } else { Duration::ZERO });
+        // Her quiet and her savings already answer a queue, and one who has proved must be back soon after a spell of stalls.
+        let is_doubted = ending == Ending::Queued && self.doubts > 0 && wait > LONGEST_AFTER_A_QUEUE;
+        self.doubts -= self.doubts.min(u8::from(is_doubted) * tries as u8);
+        let wait = if is_doubted { LONGEST_AFTER_A_QUEUE } else { wait };
         let (until, refusal) = (now + self.jittered(wait), cause.clone().into());
         self.pending =
             Some(if wait <= LONGEST_QUIET_WAIT { Step::Wait(until) } else { Step::Refuse { refusal, until } });
