@@ -83,6 +83,14 @@ fn after_one_change_of_keys_a_copy_of_the_folder_has_no_key_of_the_logs_and_open
     }
 }
 
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_copy_of_the_folder_has_no_enrolled_nodes_key_after_a_change_of_keys() {
+    let (network, copy) = after_a_change_of_keys();
+    let his = network.key_in(format!("{copy}/hosts/{}/endpoint-7400", network.ip));
+    assert!(!network.say("admin members").ok().contains(&his.to_string()), "a known issue");
+}
+
 /// The runbook's steps.
 #[test]
 fn once_the_nodes_that_status_names_are_replaced_a_copy_of_the_folder_has_no_enrolled_key() {
@@ -214,6 +222,18 @@ fn verify_passes_nothing_that_only_a_retired_key_of_the_log_vouches_for() {
     network.restart_log();
     network.await_status("log-0");
     assert!(verify(&network, "").into_iter().all(|ran| !ran.ok().contains("retired")));
+}
+
+/// The directory is not restarted, so it stands for whoever signs with its first key.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_reporter_takes_no_snapshot_from_a_key_of_the_directorys_that_two_changes_have_retired() {
+    let network = Network::start();
+    network.join("ana");
+    network.prove("ana", "harbour", "before");
+    (0..2).for_each(|_| drop(network.say("admin change-keys").ok()));
+    fs::copy(network.path(FOLDER).join("network.toml"), network.path("ana/network.toml")).unwrap();
+    assert!((0..5).all(|_| network.send("ana", "harbour", "after").code != Some(0)), "a known issue");
 }
 
 #[test]

@@ -329,9 +329,9 @@ fn an_hour_on_a_mobile_link_raises_under_one_for_each_reporter() {
 
 /// A circuit that stops is kept for its all-clear, unless her kernel holds payload.
 #[test]
-fn an_hour_of_wifi_over_tcp_raises_few() {
+fn an_hour_of_wifi_over_tcp_raises_under_one_for_each_reporter() {
     let (unproved, alerts) = stall_for_an_hour(0, wifi(), 1.0);
-    assert!(unproved > 100 && alerts.len() < 12, "{alerts:?}, beside {unproved} Unproved round trips");
+    assert!(unproved > 100 && alerts.len() < 4, "{alerts:?}, beside {unproved} Unproved round trips");
 }
 
 /// A circuit that stops while her kernel holds payload is reset, so nothing can clear its last round trips.
