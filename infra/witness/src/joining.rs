@@ -19,6 +19,7 @@ use alibi_rpc::Node;
 use futures_util::StreamExt;
 use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::Read;
@@ -58,29 +59,35 @@ pub(crate) async fn share_notes(node: Node, store: Arc<Store<Registers>>, notes:
     }
 }
 
-pub(crate) async fn keep_in_step(node: Node, store: Arc<Store<Registers>>, notes: Arc<Notebook>) {
+/// A witness that serves has nothing to do until it is `sealed`.
+pub(crate) async fn keep_in_step(node: Node, store: Arc<Store<Registers>>, notes: Arc<Notebook>, sealed: Arc<Notify>) {
     let (mut compared, mut round) = (Instant::now(), 0);
     loop {
         let step = async {
             let standing = store.with(|registers| registers.standing.clone()).await?;
             let Standing { set, .. } = &standing;
             let own = node.peer().key;
+            if standing.serves() {
+                return Ok(true);
+            }
             // Looking for a rival waits for every old witness, dead ones too, so joining comes first.
-            let serves = standing.serves()
-                || set.has(&own)
-                    && (standing.copied.is_some() || prepare(&node, &store, &notes, set, &mut round).await?)
-                    && join(&node, &store, &notes, set).await?;
+            let serves = set.has(&own)
+                && (standing.copied.is_some() || prepare(&node, &store, &notes, set, &mut round).await?)
+                && join(&node, &store, &notes, set).await?;
             if !serves && compared.elapsed() >= ANNOUNCE_EVERY && set.previous.iter().any(|peer| peer.key == own) {
                 yield_to_rival(&node, &store, &standing).await?;
                 compared = Instant::now();
             }
-            io::Result::Ok(())
+            io::Result::Ok(false)
         };
-        if let Err(error) = step.await {
-            tracing::error!(%error, "cannot copy or write the registers");
-            sleep(ASK_TIMEOUT).await;
+        match step.await {
+            Ok(true) => sealed.notified().await,
+            Ok(false) => sleep(LOOK_EVERY).await,
+            Err(error) => {
+                tracing::error!(%error, "cannot copy or write the registers");
+                sleep(ASK_TIMEOUT).await;
+            }
         }
-        sleep(LOOK_EVERY).await;
     }
 }
 

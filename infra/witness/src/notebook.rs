@@ -97,7 +97,7 @@ impl Notebook {
     pub async fn keep_rereading(self: Arc<Self>) {
         let (mut from, mut recorded) = (Cursor::default(), 0);
         loop {
-            tokio::time::sleep(REREAD_EVERY).await;
+            alibi_rpc::next_beat(REREAD_EVERY).await;
             let (book, end) = (self.clone(), self.end());
             let reread = move || {
                 if end != recorded {

@@ -12,6 +12,7 @@ use alibi_rpc::{Error, Node};
 use metrics::counter;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 use crate::calls::{Outcome, Read, Write, Written};
@@ -45,6 +46,7 @@ struct Witness {
     pledge: Arc<Store<Pledge>>,
     superseded: Vec<Peer>,
     notes: Arc<Notebook>,
+    sealed: Arc<Notify>,
 }
 
 /// Formats a new witness, which the home's `network.toml` must name. No witness is ever formatted twice.
@@ -125,7 +127,12 @@ impl Server {
         tasks.spawn(joining::announce(node.clone(), witness.store.clone(), witness.superseded.clone()));
         tasks.spawn(witness.notes.clone().keep_rereading());
         tasks.spawn(joining::share_notes(node.clone(), witness.store.clone(), witness.notes.clone()));
-        tasks.spawn(joining::keep_in_step(node.clone(), witness.store.clone(), witness.notes.clone()));
+        tasks.spawn(joining::keep_in_step(
+            node.clone(),
+            witness.store.clone(),
+            witness.notes.clone(),
+            witness.sealed.clone(),
+        ));
         tasks.spawn(witness.follow_keys(home));
         Self { node, _tasks: tasks }
     }
@@ -143,7 +150,7 @@ impl Witness {
         let (store, pledge) = (Store::open(&data)?, Store::open_pledge(&data)?);
         let notes = Notebook::open(&data)?;
         released::forget_attempts(&data)?;
-        Ok(Self { identity, network, store, pledge, superseded, notes })
+        Ok(Self { identity, network, store, pledge, superseded, notes, sealed: Arc::default() })
     }
 
     /// Every answer rests on this, so a witness with any damaged file gives none.
@@ -155,6 +162,9 @@ impl Witness {
     async fn read(self: Arc<Self>, Read { question, seal }: Read) -> Result<Answer, Error> {
         let read = self.with(|registers| {
             seal.into_iter().for_each(|set| registers.seal(set, &self.network.read()));
+            if !registers.standing.serves() {
+                self.sealed.notify_one();
+            }
             (registers.standing.clone(), registers.read(question.only))
         });
         let (standing, groups) = read.await?;
@@ -222,7 +232,7 @@ impl Witness {
 
     async fn follow_keys(self: Arc<Self>, home: Home) {
         loop {
-            tokio::time::sleep(REREAD_EVERY).await;
+            alibi_rpc::next_beat(REREAD_EVERY).await;
             if let Ok(network) = Network::of(&home) {
                 *self.network.write() = network;
             }

@@ -83,6 +83,8 @@ struct Following {
     admissions: Admissions,
     look_ups: LookUps,
     entries: Entries,
+    /// For which it last sealed a dispatch.
+    leaders_key: Mutex<Option<[u8; 32]>>,
 }
 
 impl Follower {
@@ -107,6 +109,7 @@ impl Follower {
             admissions: Admissions::new(network),
             look_ups: LookUps::default(),
             entries: Entries::default(),
+            leaders_key: Mutex::default(),
         }));
         tokio::spawn(follow(Arc::downgrade(&follower.0)));
         follower
@@ -240,14 +243,13 @@ impl Follower {
 
     /// For anchors: has the directory take a dispatch of the run that has these keys, and returns the surveys.
     pub async fn confer(&self, keys: &NodeKeys, dispatch: &Dispatch) -> Result<Surveys, Error> {
-        let mut call = Confer { dispatch: dispatch.clone(), seal: [0; 32] };
-        // The first call only brings the leader's key.
+        // A first call to a new leader only brings its key.
         for _ in 0..2 {
-            match self.0.group().call(&call, TIMEOUT).await? {
+            let bond = self.0.leaders_key.lock().and_then(|key| Bond::new(keys, key));
+            let seal = bond.map_or([0; 32], |bond| bond.seal(Confer::PURPOSE, dispatch));
+            match self.0.group().call(&Confer { dispatch: dispatch.clone(), seal }, TIMEOUT).await? {
                 Conferred::Surveys(surveys) => return Ok(surveys),
-                Conferred::SealFor(key) => {
-                    call.seal = Bond::new(keys, key).map_or(call.seal, |bond| bond.seal(Confer::PURPOSE, dispatch));
-                }
+                Conferred::SealFor(key) => *self.0.leaders_key.lock() = Some(key),
             }
         }
         Err(Unavailable::CatchingUp.into())
@@ -411,7 +413,7 @@ impl Following {
                 snapshots.pop_front();
             }
             snapshots.push_back((head, view.anchors.clone()));
-            self.memory.anchors.store(view.anchors.entries().count() as u32, Ordering::Relaxed);
+            self.memory.anchors.store(view.anchors.count(), Ordering::Relaxed);
             self.memory.snapshot.send_replace(Some(head));
         }
         drop(self.updates.send(update));

@@ -14,7 +14,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(2);
 pub async fn keep_publishing(replica: Replica<State>) {
     loop {
         replica.local(|state| publish(&state.view)).ok();
-        tokio::time::sleep(LOOK_EVERY).await;
+        alibi_rpc::next_beat(LOOK_EVERY).await;
     }
 }
 

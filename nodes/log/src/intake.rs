@@ -31,7 +31,7 @@ const CLAIMS_A_RUN: usize = 16;
 const CONTEXTS_BYTES: usize = 2 << 20;
 /// The same for snapshots.
 const SNAPSHOTS_BYTES: usize = 2 << 20;
-const PACE: Pace = Pace { each: Duration::from_millis(5), longest: Duration::from_millis(50), full: FULL };
+const PACE: Pace = Pace { each: Duration::from_millis(5), longest: Duration::from_millis(30), full: FULL };
 /// A batch that has waited this long for a core is turned away unread. So the rest are answered while their askers still wait.
 const LONGEST_QUEUE: Duration = Duration::from_secs(2);
 /// A circuit with no run for one to two times this long is forgotten. If one comes, its context is asked for again.

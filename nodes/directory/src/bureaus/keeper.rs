@@ -50,7 +50,7 @@ impl Keeper {
             {
                 tracing::debug!(%why, "cannot compare the bureaus with the witnesses");
             }
-            tokio::time::sleep(LOOK_EVERY).await;
+            alibi_rpc::next_beat(LOOK_EVERY).await;
         }
     }
 
