@@ -3,6 +3,8 @@
 #
 #   bench/log.sh PATH_TO_ETCD [OPTIONS]     (--help lists the options; CPUS picks the cores)
 #
+# With --crowd it measures instead the cores that two shards, the directory and the witnesses take among 100 endpoints.
+#
 # For etcd (Debian 13 has 3.5): apt-get download etcd-server && dpkg -x etcd-server_*.deb etcd, then pass etcd/usr/bin/etcd.
 set -euo pipefail
 etcd=$(realpath -e "${1:?usage: bench/log.sh PATH_TO_ETCD [OPTIONS]}")

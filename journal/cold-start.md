@@ -47,6 +47,6 @@ The changes within a row were not timed apart. The simulator ran 3,000 of the cl
 ## What is left
 
 On a new seed, [two runs of three collapsed again](../docs/performance.md#the-peak-hour), in another place. Round trips were Proved, but their receipts took up to a minute to save.
-The log used 1.9 cores in those runs and 1.3 in the good one. The cause is not known. Two guesses are clients' repeats of their claims, and the log's own first search of the borders for each never-twice circuit.
+The log used 1.9 cores in those runs and 1.3 in the good one. I guessed at clients' repeats of their claims, and at the log's own first search of the borders. [It was neither](a-crowd-at-the-log.md).
 
 Even the good run held only 12,000 a second. Endpoints took 6 cores whether they carried 5,000 round trips a second or 20,000, so every other role waits for a core, and late circuits ask for more plans.
