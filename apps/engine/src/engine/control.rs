@@ -138,6 +138,24 @@ impl Core {
         }
     }
 
+    /// While her own entry is silent, another's prompt answer shows that it is dead, and that no queue holds it up.
+    pub(super) fn hail_next_entry(&mut self, turn: &mut Turn) {
+        if self.traffic.budget.is_unheard() && !self.traffic.door.is_limited(turn.now) {
+            self.progress.hail(self.way.link(), turn);
+        }
+    }
+
+    /// A route that was drawn in a silence is not built once that has turned out to be a queue.
+    pub(super) fn drop_needless_draw(&mut self, turn: &mut Turn) {
+        if let Activity::Drawn { choice, .. } = self.progress.activity
+            && self.traffic.door.is_limited(turn.now)
+            && self.circuits.with_role(Role::Active).is_some_and(|active| !active.health.is_silent())
+        {
+            self.progress.chooser().into_iter().for_each(|chooser| chooser.not_tried(&choice));
+            self.progress.enter(Activity::Free);
+        }
+    }
+
     fn send_feedback(&mut self, turn: &mut Turn) {
         let active = self.control().filter(|&control| self.circuits[control].role == Role::Active);
         let asking =

@@ -26,6 +26,10 @@ impl Core {
 
     pub(super) fn take_datagram(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) -> bool {
         let Some(circuit) = self.circuits.get_mut(id) else {
+            if self.progress.is_prompt_hail(datagram, self.way.link(), now) {
+                self.traffic.queues.prompt(now);
+                self.traffic.last_heard = now;
+            }
             self.progress.scout_answered(datagram, self.way.link(), now);
             self.dialer.receive(datagram, now);
             return false;
@@ -58,7 +62,9 @@ impl Core {
             self.mind_connections(turn);
             self.mind_comeback(now);
             self.call_the_absent(turn);
+            self.drop_needless_draw(turn);
             self.choose(turn);
+            self.hail_next_entry(turn);
             self.take_back(now);
             self.offers.refuse_unwanted(&self.streams, turn);
             self.dispatch(turn);

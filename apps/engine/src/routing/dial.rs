@@ -25,7 +25,7 @@ use crate::{Hiding, Refusal};
 
 /// Circuits that may be under way at once. A cached relay may be long gone, and silence takes seconds to judge.
 const RACERS: usize = 3;
-/// The wait before a second circuit races the first, and what each kilometre to the bureau adds to it.
+/// The wait before a second circuit races the first, and what each kilometre of the first adds to it.
 pub const STAGGER: Duration = Duration::from_millis(120);
 const STAGGER_PER_KM: Duration = Duration::from_micros(30);
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
@@ -98,7 +98,8 @@ struct Lane {
 }
 
 impl Lane {
-    fn take(&mut self, relays: [Peer; LEAST_RELAYS], endpoint: Peer) -> Route {
+    fn take(&mut self, relays: [Contact; LEAST_RELAYS], endpoint: Peer) -> Route {
+        let relays = relays.map(|(relay, _)| relay);
         relays.iter().for_each(|relay| self.penalise(relay.key, TRIED_M));
         Route::new(Vec::from_iter(relays.into_iter().chain([endpoint]).map(Into::into)))
     }
@@ -336,11 +337,9 @@ impl Dialer {
             return None;
         }
         let ranked = (call.bureaus)();
-        let first = ranked.first().and_then(|key| self.bureaus().find(|bureau| bureau.peer.key == *key));
-        let way_m = call.from.zip(first).map_or(0.0, |(from, to)| from.approx_distance_m(to.place.centre));
-        let stagger = (self.stagger + STAGGER_PER_KM.mul_f64(way_m / 1e3)) * link.first_rtts();
         let lane = &mut self.lanes[link as usize];
-        (lane.next_at, lane.last_dialled) = (turn.back_off(stagger, lane.attempts as u32, LONGEST_WAIT), turn.now);
+        let backed_off = turn.back_off(self.stagger * link.first_rtts(), lane.attempts as u32, LONGEST_WAIT);
+        (lane.next_at, lane.last_dialled) = (backed_off, turn.now);
         lane.attempts += 1;
         self.calling_since.get_or_insert(turn.now);
         let hers = self.bureaus().filter(|bureau| ranked.contains(&bureau.peer.key));
@@ -350,7 +349,12 @@ impl Dialer {
         let lane = &self.lanes[link as usize];
         let bureau = found.as_ref().or_else(|| self.destination(&ranked, call.policy, lane.attempts))?;
         let (relays, endpoint) = (self.draw(call, lane, bureau, &mut turn.shared.random)?, bureau.peer);
-        Some(self.lanes[link as usize].take(relays, endpoint))
+        let places = Vec::from_iter(call.from.into_iter().chain(relays.map(|it| it.1)).chain([bureau.place.centre]));
+        let way_m: f64 = places.windows(2).map(|pair| pair[0].approx_distance_m(pair[1])).sum();
+        let stagger = (self.stagger + STAGGER_PER_KM.mul_f64(way_m / 1e3)) * link.first_rtts();
+        let lane = &mut self.lanes[link as usize];
+        lane.next_at = turn.back_off(stagger, lane.attempts as u32 - 1, LONGEST_WAIT);
+        Some(lane.take(relays, endpoint))
     }
 
     /// Asks her `entry` and a few other volunteers for an instance that is new to her, and gives the route to one.
@@ -396,7 +400,13 @@ impl Dialer {
     }
 
     /// Three relays that lie near the way, in order along it. If fewer are known, the last of them is used again.
-    fn draw(&self, call: &Call, lane: &Lane, bureau: &Bureau, random: &mut impl Rng) -> Option<[Peer; LEAST_RELAYS]> {
+    fn draw(
+        &self,
+        call: &Call,
+        lane: &Lane,
+        bureau: &Bureau,
+        random: &mut impl Rng,
+    ) -> Option<[Contact; LEAST_RELAYS]> {
         let to = bureau.place.centre;
         let from = call.from.unwrap_or(to);
         let regions = Borders::current().regions(call.policy).ok();
@@ -422,7 +432,7 @@ impl Dialer {
         relays.retain(|(relay, _)| self.operator(&relay.key).is_none_or(|operator| taken.insert(operator)));
         relays.truncate(LEAST_RELAYS - 1);
         relays.sort_by_key(|(_, place)| from.approx_distance_m(*place) as u64);
-        Some([&entry, relays.first().unwrap_or(&entry), relays.last().unwrap_or(&entry)].map(|(relay, _)| *relay))
+        Some([&entry, relays.first().unwrap_or(&entry), relays.last().unwrap_or(&entry)].map(|relay| *relay))
     }
 
     /// Takes word that a circuit has opened.

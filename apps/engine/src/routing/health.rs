@@ -57,6 +57,8 @@ pub struct Health {
     heeds_warnings_at: Stamp,
     hail_at: Stamp,
     is_hailing: bool,
+    /// Whether its entry has answered a ping since its endpoint last did.
+    is_entry_heard: bool,
     pub last_heard: Stamp,
 }
 
@@ -98,6 +100,7 @@ impl Health {
             heeds_warnings_at: now,
             hail_at: now,
             is_hailing: false,
+            is_entry_heard: false,
             last_heard: now,
         }
     }
@@ -176,7 +179,7 @@ impl Health {
     }
 
     pub fn heard_endpoint(&mut self, now: Stamp) {
-        (self.last_heard, self.silence) = (now, None);
+        (self.last_heard, self.silence, self.is_entry_heard) = (now, None, false);
     }
 
     /// Whether it is unfit, although it has passed, or since a probe was late.
@@ -197,6 +200,7 @@ impl Health {
     }
 
     pub fn heard_relay(&mut self, hop: usize, turn: &mut Turn) {
+        self.is_entry_heard = true;
         // The probe that the ping stood for may leave now.
         if std::mem::take(&mut self.is_hailing) && self.is_silent() {
             (self.awaited, self.probe_at) = (false, turn.after(Duration::ZERO));
@@ -303,6 +307,7 @@ impl Health {
         // every other client may be asking too, and the entry is the first to show a queue.
         let pinged = match unheard {
             _ if self.is_warned() => 0,
+            _ if self.is_entry_heard && self.is_silent() && any_heard.is_some() => self.relays,
             true => 1,
             false => self.relays * usize::from(lost > 1),
         };

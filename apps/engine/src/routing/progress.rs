@@ -6,7 +6,7 @@ use alibi_onion::{LinkId, Outgoing, Purpose};
 use alibi_protocol::advice::{Goal, Request};
 use alibi_records::receipts::Link;
 use alibi_records::snapshot::Entry;
-use rand::CryptoRng;
+use rand::{CryptoRng, Rng};
 
 use super::memories::Memories;
 use crate::Refusal;
@@ -70,6 +70,8 @@ pub struct Progress {
     pub head_start: HeadStart,
     /// Whether a circuit has passed since her destination was last kept.
     pub has_arrived: bool,
+    /// The challenge to the entry of the route that is drawn, if she has sent one.
+    hail: Option<Scouted>,
     /// The nonces of scouting that is over.
     spent: Vec<u64>,
 }
@@ -100,6 +102,7 @@ impl Progress {
     }
 
     pub fn enter(&mut self, activity: Activity) {
+        self.spent.extend(self.hail.take().map(|hail| hail.nonce));
         if let Activity::Scouting { challenges, .. } = std::mem::replace(&mut self.activity, activity) {
             self.spent.extend(challenges.iter().map(|challenge| challenge.nonce));
         }
@@ -130,12 +133,31 @@ impl Progress {
     }
 
     pub fn send_challenges(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
-        let Activity::Scouting { challenges, .. } = &mut self.activity else { return };
+        let challenges = match &mut self.activity {
+            Activity::Scouting { challenges, .. } => &mut challenges[..],
+            _ => self.hail.as_mut_slice(),
+        };
         for Scouted { relay, nonce, sent, .. } in challenges.iter_mut().filter(|challenge| challenge.sent.is_none()) {
             let bytes = Challenge { node: relay.key, nonce: *nonce }.encode();
             out(Outgoing { to: relay.address, bytes: &bytes, tag: 0, purpose: Purpose::Survey });
             *sent = Some(now);
         }
+    }
+
+    /// Challenges the entry of the route that is drawn, once. It is about to see her address anyway.
+    pub fn hail(&mut self, link: Link, turn: &mut Turn) {
+        if let (Activity::Drawn { choice, .. }, None) = (&self.activity, &self.hail) {
+            let (relay, nonce) = (choice.entry, turn.shared.random.random());
+            turn.open(LinkId(nonce), link, relay);
+            self.hail = Some(Scouted { relay, nonce, sent: None, answered: false });
+        }
+    }
+
+    /// Whether this is that entry's answer, and has come sooner than one from the route's far end should.
+    pub fn is_prompt_hail(&self, datagram: &[u8], link: Link, now: Stamp) -> bool {
+        let (Activity::Drawn { choice, .. }, Some(hail)) = (&self.activity, &self.hail) else { return false };
+        Answer::decode(datagram).is_some_and(|answer| answer.nonce == hail.nonce)
+            && hail.sent.is_some_and(|sent| now < sent + choice.predicted_rtt() * link.first_rtts())
     }
 
     pub fn scout_answered(&mut self, datagram: &[u8], link: Link, now: Stamp) {

@@ -56,7 +56,9 @@ impl Search {
         if let Some(since) = active.health.silent_since() {
             let overdue = since + 2 * active.wire.timeout();
             // If the endpoint has only stalled, it must not come back to a new circuit from each of its clients.
-            return !active.health.is_warned() && standby.is_none_or(|it| it.is_silent()) && turn.reached(overdue);
+            return !active.health.is_warned()
+                && standby.is_none_or(|it| it.is_silent())
+                && (active.health.suspect().is_some() || turn.reached(overdue));
         }
         let sent = sent.saturating_sub(self.sent_before);
         active.health.is_fit()

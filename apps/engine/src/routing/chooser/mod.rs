@@ -317,6 +317,12 @@ impl Chooser {
         self.tries_left += 1;
     }
 
+    /// Takes word that a drawn circuit is not needed after all.
+    pub fn not_tried(&mut self, choice: &Choice) {
+        self.tried.retain(|tried| *tried != choice.relays);
+        self.tries_left += 1;
+    }
+
     /// Takes the end of a circuit.
     pub fn ended(&mut self, now: Stamp, choice: &Choice, ending: Ending) {
         let Choice { relays, route, ample, .. } = *choice;
@@ -429,7 +435,9 @@ impl Chooser {
     }
 
     fn request(&self, may_scout: bool, standpoint: Standpoint) -> Request {
-        let relays = self.avoided.iter().rev().take(Request::MOST_SHUNNED).map(|&(relay, ..)| relay);
+        // Those of the circuit that she still holds are not avoided yet.
+        let silent = self.suspects.later_hops().filter(|hop| standpoint.holds.is_some_and(|held| held.contains(hop)));
+        let relays = silent.chain(self.avoided.iter().rev().map(|&(relay, ..)| relay)).take(Request::MOST_SHUNNED);
         Request {
             goal: self.goal.clone(),
             guards: self.memory.guards.ids(),
@@ -508,10 +516,13 @@ impl Chooser {
         let best = usable.iter().map(rank).min()?;
         // A new plan is quicker than a try at a route that is likely to be dead, and has new routes by her guards.
         let (is_likely_dead, _, _, is_last_resort, ..) = best;
-        if (is_likely_dead || is_last_resort) && !standpoint.cut_off && self.tries_left < TRIES_PER_PLAN {
+        usable.retain(|route| rank(route) == best);
+        // An entry that answers before a silent hop shows that a bootstrap circuit would open.
+        let is_cut_off = standpoint.cut_off
+            && !usable.iter().all(|(relays, _)| self.suspects.later_hops().any(|hop| relays.contains(&hop)));
+        if (is_likely_dead || is_last_resort) && !is_cut_off && self.tries_left < TRIES_PER_PLAN {
             return None;
         }
-        usable.retain(|route| rank(route) == best);
         // The planner drew its first route by capacity alone, and each later one around those before it.
         let passed = (1..usable.len()).take_while(|_| self.random.random_bool(PASS_OVER)).count();
         let (relays, route) = usable[passed];

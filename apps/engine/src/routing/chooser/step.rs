@@ -41,7 +41,7 @@ pub struct Choice {
     /// A stage that was ever faster than light. Whatever else the circuit does, its feedback says that.
     pub fast_stage: Option<u8>,
     /// Where she reaches its entry.
-    pub(super) entry: Peer,
+    pub entry: Peer,
     pub pings_us: Hops<Option<u32>>,
     /// Whether it should have had so much slack that lateness is its relays' fault.
     pub(super) ample: bool,

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_proof::Point;
+use alibi_protocol::advice::RelayId;
 use alibi_records::snapshot::Entry;
 
 /// Relays that claim to be this close may share a site.
@@ -57,6 +58,11 @@ impl Suspects {
 
     pub fn any(&self) -> bool {
         !self.0.is_empty()
+    }
+
+    /// Those that were silent behind an entry that answered.
+    pub(super) fn later_hops(&self) -> impl Iterator<Item = RelayId> {
+        self.0.iter().filter(|suspect| !suspect.was_entry).map(|suspect| RelayId::from(&suspect.key))
     }
 
     pub(super) fn forget_old(&mut self, now: Stamp) {
