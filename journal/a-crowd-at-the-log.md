@@ -59,6 +59,9 @@ Commits were then 50 ms apart at most.
 In the calm run the log and the witnesses took 50 µs a Proved round trip, and the directory 14. That is 0.64 cores for each 10,000 a second, on a full machine.
 The run was still recovering from its start.
 
+A later calm run, with the clients' and planners' changes too, proved 21,100 a second. The log and the witnesses took 56 µs, and the directory 17.
+With endpoints and planners, the cooperative took 3.4 cores for each 10,000 a second. Reply to saved was 3.0 s at p99, and 3.2 s in a cold start and under twice the load.
+
 `logbench --crowd --rate 6000 --paced-s 12` has the servers alone, with 100 endpoints on loopback. These are cores, in development builds on three cores of a machine whose load was 70.
 One run each, and runs differ by a tenth or more. Each row includes those above it, but for the third. Sessions still open in the steady part, at about 250 a second.
 
