@@ -15,6 +15,9 @@ pub(crate) type Tag = [u8; 8];
 
 /// Longer messages yield to shorter ones, so that a heartbeat never waits behind a bulk transfer.
 const SHORT_MESSAGE: usize = 1024;
+/// Messages this long go one after another. Side by side they would all end together, and the line would idle until their
+/// reader had asked for more.
+const BULK_MESSAGE: usize = 1_000_000;
 /// The most that is allocated on the word of a length alone.
 const FIRST_ALLOCATION: usize = 1 << 20;
 /// A refusal's code is one more than its place here. QUIC itself uses 0 for a dropped stream. A caller takes a
@@ -40,10 +43,18 @@ pub(crate) fn decode<T: DeserializeOwned>(message: Vec<u8>) -> Result<T, Error> 
 ///
 /// If the write fails, the stream's other direction tells why, or no one is left to tell.
 pub(crate) async fn write(stream: &mut SendStream, prefix: &[u8], message: Bytes) {
-    let _ = stream.set_priority(i32::from(message.len() <= SHORT_MESSAGE));
+    let _ = stream.set_priority(priority(message.len(), stream.id().index()));
     let header = [prefix, &(message.len() as u32).to_be_bytes()].concat();
     let _ = stream.write_all_chunks(&mut [header.into(), message]).await;
     let _ = stream.finish();
+}
+
+fn priority(bytes: usize, call_number: u64) -> i32 {
+    match bytes {
+        ..=SHORT_MESSAGE => 1,
+        BULK_MESSAGE.. => i32::try_from(call_number).map_or(i32::MIN, |number| -1 - number),
+        _ => 0,
+    }
 }
 
 pub(crate) async fn read_array<const N: usize>(stream: &mut RecvStream) -> Result<[u8; N], Error> {

@@ -4,6 +4,7 @@
 //! reply delays no other. A call is tried once, and again only if it took a connection to an earlier run of its peer.
 //! Other retries are left to the caller.
 
+mod congestion;
 mod dial;
 mod frame;
 mod link;
