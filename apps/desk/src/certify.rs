@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use alibi_base::files;
 use alibi_log::calls::{Latest, Refusal};
+use alibi_log::deliveries::Delivery;
 use alibi_log::{Locate, Shards, Vouch};
+use alibi_protocol::mail::ItemId;
 use alibi_records::Network;
 use alibi_records::footing::Footing;
-use alibi_records::receipts::{Attempts, Checkpoint, ItemMark};
+use alibi_records::receipts::{Attempts, Checkpoint, Day, ItemMark};
 use alibi_records::word::Word;
 use alibi_verify::{Certificate, Listing};
 use anyhow::{Context, ensure};
@@ -27,6 +29,8 @@ const CLOSING_TIME: Duration = Duration::from_secs(3);
 const ASK_GAP: Duration = Duration::from_millis(300);
 /// A sender who was cut off brings her last receipts when she next connects. They are looked for during so many days.
 const OPEN_DAYS: u16 = 30;
+/// A check serves items whose first day is no earlier than its own. One that took longer to arrive waits for another.
+const DAYS_ON_ITS_WAY: u16 = 7;
 
 pub struct Certifier<'a> {
     shards: &'a Shards,
@@ -51,6 +55,14 @@ impl<'a> Certifier<'a> {
             begun: Instant::now(),
             cosigned: OnceCell::new(),
         }
+    }
+
+    /// Asks about an item that is still coming, so that the log makes its check meanwhile. The answer is not used.
+    pub async fn prepare(&self, id: ItemId) {
+        let Some(&Delivery { sender: client, item, day, .. }) = self.memory.delivered.get(&id) else { return };
+        let first_day = Day(day.0.saturating_sub(DAYS_ON_ITS_WAY));
+        let call = Vouch { client, item, first_day, age: self.begun.elapsed(), sessions_seen: 0 };
+        timeout(ANSWER_TIME, self.shards.vouch(call)).await.ok();
     }
 
     /// Writes the certificate in an item's folder, unless one is there that no later one would better.
@@ -159,7 +171,7 @@ fn word_of(certificate: &Certificate, folder: &Folder) -> Option<Word> {
 #[cfg(test)]
 mod tests {
     use alibi_base::PublicKey;
-    use alibi_records::receipts::{Day, Doubt, ItemTag};
+    use alibi_records::receipts::{Doubt, ItemTag};
 
     use super::*;
 

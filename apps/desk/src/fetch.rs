@@ -1,6 +1,7 @@
 //! Fetching all of an editor's items.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::pending;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use alibi_records::roster::Role;
 use alibi_verify::Certificate;
 use anyhow::{Context, anyhow};
 use futures_util::future::join_all;
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -25,7 +26,8 @@ use crate::take::{Copies, Stored, Taken, Taker};
 use crate::under_way::{Left, UnderWay};
 use crate::{Absence, Absent, Desk, Facts, Item, Stranded, Unreached};
 
-const ITEMS_AT_ONCE: usize = 8;
+/// A short item is nearly all waiting, for the bureau, the log and her disk. A replica takes no more calls at once.
+const ITEMS_AT_ONCE: usize = 32;
 /// Items are fetched without the log after this long. The next fetch reads on from where this one came to.
 const LOG_TIME: Duration = Duration::from_secs(20);
 const FOR_OTHERS: &str = "it is sealed only to other keys. Ask an earlier editor of its story, or whoever has her spare, to \
@@ -165,8 +167,14 @@ impl Desk {
             .for_each(|(_, copies)| copies.retain(|it| !it.keys.is_empty() || !memory.others.contains(&it.held.file)));
         wanted.sort_by_key(|(_, copies)| copies.first().map(|it| it.held.size));
         let certifier = &Certifier::new(shards, &self.network, &memory);
+        let first_new = wanted.iter().find(|(id, copies)| !copies.is_empty() && !taker.has(*id)).map(|(id, _)| *id);
         let takes = wanted.into_iter().map(|(id, copies)| async move {
-            let (taken, folder) = (taker.take(id, &copies).await.ok_or(id)?, Folder::new(self, out, id));
+            let taken = tokio::select! {
+                biased;
+                taken = taker.take(id, &copies) => taken,
+                never = certifier.prepare(id).then(|()| pending()), if first_new == Some(id) => never,
+            };
+            let (taken, folder) = (taken.ok_or(id)?, Folder::new(self, out, id));
             let before = folder.certificate();
             let confirmed = stock.confirm(&taken, &copies, bureaus).await;
             if !taker.has(id) {

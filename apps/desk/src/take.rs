@@ -12,6 +12,7 @@ use alibi_protocol::mail::{Ask, Held, ItemId, Shelf};
 use alibi_protocol::upload::UploadId;
 use alibi_verify::Listing;
 use anyhow::Context;
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
@@ -22,6 +23,9 @@ use crate::under_way::{POLL, UnderWay};
 use crate::{Desk, Item};
 
 const LONG: Duration = Duration::from_secs(10);
+/// Of items that are larger than [`SHORT_BYTES`]. More would only make each later.
+const DOWNLOADS_AT_ONCE: usize = 8;
+const SHORT_BYTES: u64 = 256 << 10;
 
 pub type Copies = Vec<Stored>;
 
@@ -51,11 +55,13 @@ pub struct Taker {
     pub out: PathBuf,
     /// With none, a fetch waits for every item. Otherwise it waits until this time.
     under_way: Option<(UnderWay, Instant)>,
+    downloads: Arc<Semaphore>,
 }
 
 impl Taker {
     pub fn new(desk: &Desk, out: &Path, under_way: Option<UnderWay>) -> Self {
-        Self { desk: desk.clone(), out: out.into(), under_way: under_way.map(|it| (it, Instant::now() + LONG)) }
+        let under_way = under_way.map(|it| (it, Instant::now() + LONG));
+        Self { desk: desk.clone(), out: out.into(), under_way, downloads: Arc::new(Semaphore::new(DOWNLOADS_AT_ONCE)) }
     }
 
     fn lock_name(&self, of: impl Display) -> anyhow::Result<String> {
@@ -80,6 +86,8 @@ impl Taker {
 
     /// `None` if it is left to the next fetch.
     pub async fn take(&self, id: ItemId, copies: &Copies) -> Option<anyhow::Result<Taken>> {
+        let is_long = !self.has(id) && copies.iter().any(|it| it.held.size > SHORT_BYTES);
+        let _place = if is_long { self.downloads.acquire().await.ok() } else { None };
         let (taker, own) = (self.clone(), copies.clone());
         let take = async move { taker.take_any(id, &own).await };
         match (&self.under_way, copies.first()) {
