@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 
 use super::Census;
 
-/// So many of her files get their verdicts side by side.
-const MOST_QUESTIONS: usize = 16;
+/// So many of her files get their verdicts side by side, which is all that an outbox sends at once. They share one check.
+const MOST_QUESTIONS: usize = 80;
 
 /// An endpoint's way to the log's word on its clients' items.
 pub struct Inquiries {
@@ -61,7 +61,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_client_has_one_question_for_each_of_a_few_items_and_keeps_out_no_other() {
+    fn a_client_has_one_question_for_each_of_some_items_and_keeps_out_no_other() {
         let (askers, [one, other]) = (Askers::default(), [1, 2].map(|byte| PublicKey([byte; 32])));
         let admit = |client, item| askers.admit(client, ItemTag([item; 16]));
         let place = admit(one, 0);

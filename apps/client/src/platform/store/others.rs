@@ -6,7 +6,7 @@ use std::io::{self, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use rustix::fs::{AtFlags, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use super::commits::{Replay, Values, read_past_bad_sectors};
 use super::ledger;
@@ -25,6 +25,12 @@ fn version(folder: &File) -> Option<Version> {
     let facts = statx(folder, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, times).ok()?;
     let are_told = StatxFlags::from_bits_retain(facts.stx_mask).contains(times);
     are_told.then(|| [facts.stx_mtime, facts.stx_ctime].map(|time| (time.tv_sec, time.tv_nsec)))
+}
+
+/// The same for a file's size. Most ledgers have not grown, and this takes one system call where a read takes six.
+fn size(path: &Path) -> Option<u64> {
+    let facts = statx(CWD, path, AtFlags::STATX_FORCE_SYNC, StatxFlags::SIZE).ok()?;
+    StatxFlags::from_bits_retain(facts.stx_mask).contains(StatxFlags::SIZE).then_some(facts.stx_size)
 }
 
 /// How long after this version was seen a further change is sure to make another.
@@ -76,7 +82,11 @@ impl Others {
 
     fn read(&mut self, tell: &mut impl FnMut(Values)) -> io::Result<()> {
         for (name, offset, replay) in &mut self.followed {
-            let (mut file, before) = (File::open(self.folder.join(name))?, replay.unread.len());
+            let path = self.folder.join(name);
+            if size(&path) == Some(*offset) {
+                continue;
+            }
+            let (mut file, before) = (File::open(path)?, replay.unread.len());
             file.seek(SeekFrom::Start(*offset))?;
             let count =
                 read_past_bad_sectors(&mut file, &mut replay.unread).inspect_err(|_| replay.unread.truncate(before))?;
