@@ -13,13 +13,13 @@ const outbox = byId("outbox", HTMLElement);
 export function showMail(view, home) {
   const fetched = new Set(view.fetched.map((item) => item.id));
   const items = [...home.items.filter((item) => !fetched.has(item.id)), ...view.fetched].sort((a, b) => b.posted_ms - a.posted_ms);
-  const isBehind = (/** @type {Posted} */ item) => item.state.is === "waiting" && view.sending !== null;
-  const rows = items.map((item) => ({ item, isFetched: fetched.has(item.id), isLeaving: item.id === view.sending?.id, isBehind: isBehind(item) }));
+  const isBehind = (/** @type {Posted} */ item) => item.state.is === "waiting" && view.sending.length > 0;
+  const rows = items.map((item) => ({ item, isFetched: fetched.has(item.id), isLeaving: view.sending.some(({ id }) => id === item.id), isBehind: isBehind(item) }));
   redraw(byId("items", HTMLElement), rows, drawItem);
   redraw(byId("fallen", HTMLElement), home.fallen.map((it) => ({ ...it, isKept: home.items.some((item) => item.id === it.id) })), drawFallen);
   redraw(byId("unreadable", HTMLElement), home.unreadable, drawUnreadable);
   byId("own-policies", HTMLElement).hidden = home.items.every((item) => JSON.stringify(item.policy) === JSON.stringify(home.policy));
-  if (view.sending) showProgress(view.sending);
+  view.sending.forEach(showProgress);
   byId("no-items", HTMLElement).hidden = items.length > 0;
   byId("stranded", HTMLElement).hidden = !view.is_stranded;
 
@@ -71,7 +71,7 @@ function drawItem({ item, isFetched, isLeaving, isBehind }) {
     ...more,
     !isFetched && item.kept && el("p", { className: "notice kept" }, sentence(item.kept)),
     item.is_unasked && el("p", { className: "notice unasked" }, "Asking whether the bureau still has it has stopped at your limit of Unproved round trips."),
-    isBehind && !isLeaving && el("p", { className: "quiet behind" }, "Items go one at a time, and another is being sent."),
+    isBehind && !isLeaving && el("p", { className: "quiet behind" }, "Others are being sent, the smallest first."),
     el("div", { className: "row actions" },
       item.state.is === "waiting" && !isLeaving && action("hurry", "Try now", () => call("hurry", null)),
       item.state.is === "waiting" && !isLeaving && action("again", "Write it again", () => writeAgain(item)),
@@ -83,12 +83,12 @@ function drawItem({ item, isFetched, isLeaving, isBehind }) {
  * A badge, and whatever explains it.
  * @param {Posted} item @param {boolean} isFetched @param {boolean} isLeaving
  */
-function standingOf({ state, is_offline }, isFetched, isLeaving) {
+function standingOf({ id, state, is_offline }, isFetched, isLeaving) {
   if (state.is === "stored") {
     return [badge("standing", isFetched ? "An editor has it" : `Delivered to ${state.bureau}`), ...drawFacts(state.facts)];
   }
   if (state.is === "stopped") return [badge("standing bad", "Stopped at your limit of Unproved round trips")];
-  if (isLeaving) return [badge("standing", "Sending"), el("progress", { ariaLabel: "Sending" }), el("p", { className: "quiet progress" })];
+  if (isLeaving) return [badge("standing", "Sending"), el("progress", { id: `bar-${id}`, ariaLabel: "Sending" }), el("p", { id: `words-${id}`, className: "quiet progress" })];
   const waiting = badge("standing warn", "Waiting");
   if (!state.trouble) return [waiting];
   if (is_offline) return [waiting, why("You seem to be offline. It will go by itself while Alibi runs.", state.trouble)];
@@ -113,10 +113,10 @@ function drawFacts({ content, speed, unproved_round_trips, is_count_whole }) {
 }
 
 /** The row itself stays, so that its button can be pressed. @param {Sending} sending */
-function showProgress({ editors, bytes, held_bytes, unproved_round_trips, trouble }) {
+function showProgress({ id, editors, bytes, held_bytes, unproved_round_trips, trouble }) {
   const words = [`${size(held_bytes)} of ${size(bytes)}`, `sealed to ${editors.join(", ")}`, count(unproved_round_trips, "Unproved round trip")];
-  Object.assign(outbox.querySelector("progress") ?? {}, { max: bytes, value: held_bytes });
-  outbox.querySelector(".progress")?.replaceChildren([...words, trouble && `waiting: ${trouble}`].filter(Boolean).join(" · "));
+  Object.assign(outbox.querySelector(`#bar-${id}`) ?? {}, { max: bytes, value: held_bytes });
+  outbox.querySelector(`#words-${id}`)?.replaceChildren([...words, trouble && `waiting: ${trouble}`].filter(Boolean).join(" · "));
 }
 
 /** @param {{reply: Reply, opening?: string, posted_ms?: number}} row With what is still known of the item that it answers. */

@@ -18,7 +18,7 @@ import { el } from "../../web/page/web.js";
  * @typedef {{id: string, editors: string[], bytes: number, held_bytes: number, unproved_round_trips: number,
  *            trouble: string | null}} Sending
  * @typedef {{is_under_way: boolean, has_stopped: boolean, passed_over: string[], answered_ms: number | null, unproved_round_trips: number, trouble: string | null}} Asking
- * @typedef {{stage: "new" | "locked" | "open", home: Stored | null, sending: Sending | null, fetched: Posted[],
+ * @typedef {{stage: "new" | "locked" | "open", home: Stored | null, sending: Sending[], fetched: Posted[],
  *            sealed_bytes: number, asking: Asking, is_stranded: boolean, problem: string | null}} View
  */
 

@@ -131,7 +131,7 @@ impl Office {
             let wait = match watched.await {
                 Ok(()) => LOOK_EVERY,
                 Err(why) => {
-                    self.show(|view| view.sending = None);
+                    self.show(|view| view.sending.clear());
                     if !why.is::<Interrupted>() {
                         tracing::warn!("the outbox waits: {why:#}");
                     }
@@ -157,7 +157,7 @@ impl Office {
             wait = if is_asked { FIRST_WAIT } else { wait.mul_f32(1.5).clamp(FIRST_WAIT, LONGEST_WAIT) };
             let Ok(reporter) = self.reporter() else { continue };
             // Behind an upload its round trips may be late, so it then asks only as often as it must.
-            let is_timely = self.view.borrow().sending.is_none() || due <= Instant::now();
+            let is_timely = self.view.borrow().sending.is_empty() || due <= Instant::now();
             let mailbox = Mailbox::of(&reporter);
             // It looks again under the view's lock, since she may be lifting the stop.
             mailbox.has_stopped().then(|| self.show(|view| view.asking.has_stopped |= mailbox.has_stopped()));
@@ -254,10 +254,10 @@ impl Host for Office {
                 let editors = sealed_to.map(|card| card.name.clone()).collect();
                 let sending =
                     Sending { id: item.id, editors, bytes, held_bytes: 0, unproved_round_trips: 0, trouble: None };
-                self.show(|view| view.sending = Some(sending));
+                self.show(|view| view.sending.push(sending));
             }
             News::Progress(progress, line) => self.show(|view| {
-                let Some(sending) = &mut view.sending else { return };
+                let Some(sending) = view.sending.iter_mut().find(|it| it.id == item.id) else { return };
                 sending.unproved_round_trips = line.tally().borrow().unproved.trips;
                 (sending.held_bytes, sending.trouble) = match progress {
                     Progress::Held(bytes) => (bytes, None),
@@ -265,7 +265,7 @@ impl Host for Office {
                     Progress::Waiting(why) => (sending.held_bytes, Some(why)),
                 };
             }),
-            News::MayHaveArrived => {}
+            News::Arrived(_) | News::MayHaveArrived => {}
             News::Fetched => {
                 let disowned = self.reporter().ok().and_then(|reporter| alibi_newsroom::disownings::known(&reporter));
                 self.show(|view| {
@@ -285,7 +285,8 @@ impl Host for Office {
             }
             News::Stored(_) | News::Delayed(_) | News::Lost | News::Orphaned | News::Disowned(_) | News::Renamed(_) => {
                 self.look();
-                self.show(|view| view.sending = None);
+                let id = if let News::Renamed(former) = news { former } else { item.id };
+                self.show(|view| view.sending.retain(|it| it.id != id));
                 if matches!(news, News::Stored(_)) {
                     self.expect_replies.notify_one();
                 }

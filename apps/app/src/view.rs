@@ -17,8 +17,8 @@ const OPENING_BYTES: usize = 200;
 pub struct View {
     pub stage: Stage,
     pub home: Option<Stored>,
-    /// The item that is leaving.
-    pub sending: Option<Sending>,
+    /// The items that are leaving.
+    pub sending: Vec<Sending>,
     /// Those that an editor has fetched since the app started. Her home keeps only their ids and times.
     pub fetched: Vec<Posted>,
     /// How much has come of what the page is posting.

@@ -133,9 +133,9 @@ fn replies_come_during_a_long_upload_and_the_next_item_says_why_it_waits() {
     let listed = room.move_inbox();
     let _shut = Gate::start(&listed, room.inbox.clone());
     fs::write(room.path("film"), noise(1, 100_000)).unwrap();
-    ["film", "--message later"].iter().for_each(|arguments| _ = room.seal(arguments));
+    ["film", "film"].iter().for_each(|arguments| _ = room.seal(arguments));
     let mut ana = open(&room);
-    ana.tab.shows("#items .behind", "another is being sent");
+    ana.tab.shows("#items .behind", "Others are being sent");
     ana.tab.shows("#replies", "thanks");
 }
 

@@ -1,5 +1,6 @@
 //! An outbox whose files are damaged, whose options are mistyped, or whose readers change while it sends.
 
+use std::cell::RefCell;
 use std::fs::{self, File};
 use std::time::Duration;
 
@@ -9,7 +10,10 @@ use alibi_newsroom::mail::{Host, Item, News, Outbox};
 use alibi_newsroom::transfer::Line;
 use alibi_newsroom::transfer::upload::Upload;
 use alibi_parcel::Parcel;
+use tokio::sync::watch;
+use tokio::time::timeout;
 
+use crate::common::eventually;
 use crate::common::gate::Gate;
 use crate::losses::damage;
 use crate::{Newsroom, STORY, files_under, ids, noise};
@@ -209,4 +213,51 @@ fn an_item_whose_story_has_no_editor_holds_up_no_other() {
     room.seal("--message second");
     let told = room.until("outbox --home ana", |told| told["items"][1]["state"]["is"] == "stored");
     assert_eq!(told["items"][0]["state"]["is"], "waiting");
+}
+
+/// Posts notes as the first session starts, and holds that until they are stored, or one has had its try.
+struct Overtaken<'a> {
+    room: &'a Newsroom,
+    notes: RefCell<Vec<String>>,
+    /// The items that are stored, and whether one was delayed.
+    told: watch::Sender<(Vec<String>, bool)>,
+}
+
+impl Host for Overtaken<'_> {
+    async fn connect(&self, reporter: &Reporter, profile: Profile) -> anyhow::Result<Line> {
+        if self.notes.borrow().is_empty() {
+            self.notes.replace((0..6).map(|number| self.room.seal(&format!("--message {number}"))).collect());
+            let mut told = self.told.subscribe();
+            let passed = told.wait_for(|(stored, is_delayed)| stored.len() == 6 || *is_delayed);
+            timeout(Duration::from_secs(300), passed).await.expect("the notes wait for the film")?;
+        }
+        Ok(Line::when_ready(Client::start(reporter, profile)?).await?.0)
+    }
+
+    async fn stopped(&self) {
+        std::future::pending().await
+    }
+
+    fn tell(&self, item: &Item, news: News<'_>) {
+        self.told.send_modify(|(stored, is_delayed)| match news {
+            News::Stored(_) => stored.push(item.id.to_string()),
+            _ => *is_delayed |= matches!(news, News::Delayed(_)),
+        });
+    }
+}
+
+#[test]
+fn notes_that_are_posted_behind_a_film_pass_it_and_each_item_is_stored_once() {
+    let room = Newsroom::start();
+    fs::write(room.path("film"), noise(1, 1_000_000)).unwrap();
+    let (film, ana) = (room.seal("film"), Reporter::open(Home::new(room.path("ana"))).unwrap());
+    let host = Overtaken { room: &room, notes: RefCell::default(), told: watch::Sender::default() };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    eventually("all are stored", || {
+        let tended = runtime.block_on(Outbox::of(&ana).tend(None, &host));
+        (host.told.borrow().0.len() >= 7).then_some(()).ok_or(tended)
+    });
+    let mut items = [[host.notes.take(), vec![film]].concat(), host.told.borrow().0.clone(), room.fetch_all("edna")];
+    items.iter_mut().for_each(|ids| ids.sort());
+    assert!(items.iter().all(|ids| *ids == items[0]), "{items:?}");
 }

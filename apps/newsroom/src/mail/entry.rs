@@ -10,6 +10,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use alibi_base::{BadInput, PublicKey};
@@ -29,7 +30,8 @@ use serde::{Deserialize, Serialize};
 
 use super::asking::Editors;
 use super::roster::Roster;
-use super::{Keeping, Mailbox, Stuck, forbid_also};
+use super::sending::Wanted;
+use super::{Interrupted, Keeping, Mailbox, Stuck, forbid_also};
 use crate::transfer::upload;
 use alibi_client::{Bureaus, Profile, Reporter, Settings};
 use alibi_client::{read_home_file as read, write_home_file as write};
@@ -271,7 +273,7 @@ impl Item {
 pub struct Entry {
     folder: PathBuf,
     item: Item,
-    _lock: File,
+    _lock: Arc<File>,
 }
 
 impl Entry {
@@ -340,7 +342,7 @@ impl Entry {
     }
 
     fn under(lock: File, folder: PathBuf) -> anyhow::Result<Self> {
-        Ok(Self { item: Item::read(&folder)?, folder, _lock: lock })
+        Ok(Self { item: Item::read(&folder)?, folder, _lock: lock.into() })
     }
 
     /// Ends once another command wants to change the item.
@@ -373,6 +375,24 @@ impl Entry {
         }
         self.item = changed;
         Ok(())
+    }
+
+    /// Waits for the disk on another thread, so that other items go on meanwhile. If this is cancelled, only drop the entry.
+    pub async fn apart(
+        &mut self,
+        work: impl FnOnce(&mut Self) -> anyhow::Result<()> + Send + 'static,
+    ) -> anyhow::Result<()> {
+        let mut entry = Self { folder: self.folder.clone(), item: self.item.clone(), _lock: self._lock.clone() };
+        let outcome;
+        (outcome, *self) = tokio::task::spawn_blocking(move || (work(&mut entry), entry)).await?;
+        outcome
+    }
+
+    /// Of what kept it back. That is only for her to read, so a home that cannot be written may lose it.
+    pub fn note(&mut self, why: &anyhow::Error) {
+        if !why.is::<Interrupted>() && !why.is::<Wanted>() {
+            self.change(|item| item.state = State::Waiting { trouble: Some(format!("{why:#}")) }).ok();
+        }
     }
 
     /// Seals it to these editors and their spares. A new cover makes a new upload, so one that has begun is kept while all

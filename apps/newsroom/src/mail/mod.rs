@@ -9,7 +9,9 @@ mod keeping;
 mod mailbox;
 mod outbox;
 mod proved;
+mod room;
 mod roster;
+mod round;
 mod sending;
 
 use std::path::Path;
@@ -49,6 +51,7 @@ pub trait Host {
         std::future::pending()
     }
 
+    /// Several items may be on their way at once.
     fn tell(&self, item: &Item, news: News<'_>);
 }
 
@@ -56,6 +59,8 @@ pub enum News<'a> {
     /// It is about to leave, as a parcel of this many bytes.
     Leaving(&'a Masthead, u64),
     Progress(Progress, &'a Line),
+    /// The inbox has stored it, and only the log is still waited for.
+    Arrived(&'a Line),
     Stored(&'a Sent),
     /// The attempt has broken off with all of it handed over, and no answer.
     MayHaveArrived,

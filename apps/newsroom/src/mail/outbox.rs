@@ -18,7 +18,8 @@ use tokio::task::spawn_blocking;
 use super::asking::{Counter, Spent, Unjudged, attempts, has_no_inbox, in_session, is_spent, masthead};
 use super::entry::{self, Entry, TURN_POLL, UNASKED};
 use super::keeping::{Opens, Stored};
-use super::sending::{Attempt, Wanted};
+use super::round::Round;
+use super::sending::Attempt;
 use super::{
     Facts, Fetched, Host, Interrupted, Item, Keeping, Mailbox, News, State, Stuck, Support, pause, roster, set_mark,
     unless_stopped,
@@ -27,15 +28,15 @@ use crate::disownings;
 use crate::transfer::Line;
 use alibi_client::{Bureaus, Hiding, Profile, Refusal, Reporter, Settings};
 
-const FIRST_WAIT: Duration = Duration::from_secs(1);
-const LONGEST_WAIT: Duration = Duration::from_secs(30);
+pub(super) const FIRST_WAIT: Duration = Duration::from_secs(1);
+pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// While every item is stored, and waits only for an editor.
 const LONGEST_IDLE_WAIT: Duration = Duration::from_secs(600);
 
 pub struct Outbox<'a> {
     reporter: &'a Reporter,
-    folder: PathBuf,
-    takes_turns: bool,
+    pub(super) folder: PathBuf,
+    pub(super) takes_turns: bool,
     /// The items that were posted through this very value.
     posted: parking_lot::Mutex<BTreeSet<ItemId>>,
 }
@@ -196,8 +197,8 @@ impl<'a> Outbox<'a> {
                 State::Stopped => return Err(Stuck::Stopped.into()),
                 State::Waiting { .. } => {}
             }
-            let has_made_tag = self.posted.lock().contains(&entry.item().id);
-            let mut attempt = Attempt { entry: &mut entry, reporter: &self.reporter_now(), host, has_made_tag };
+            let reporter = self.reporter_now();
+            let mut attempt = self.attempt(&mut entry, &reporter, host);
             let sent = async {
                 let (line, profile) = attempt.connect().await?;
                 attempt.send(line, profile).await
@@ -217,9 +218,14 @@ impl<'a> Outbox<'a> {
         Ok(Fetched::of(self.reporter).ids()?.contains(&id).then_some(Facts::NOT_KNOWN))
     }
 
-    /// Asks after the items that are stored, and then tries once to send each that waits. Returns whether nothing was
+    /// Asks after the items that are stored, and sends those that wait, in one [`Round`]. Returns whether nothing was
     /// delayed, but for items that are [`Stuck`], or that an editor has.
     pub async fn tend(&self, but_for: Option<ItemId>, host: &impl Host) -> anyhow::Result<bool> {
+        Round::new(self, host).run(self.ask_after_all(but_for, host)).await
+    }
+
+    /// Returns whether it had an answer about each that no editor has.
+    async fn ask_after_all(&self, but_for: Option<ItemId>, host: &impl Host) -> anyhow::Result<bool> {
         let (mut groups, mut is_well) = (Vec::<(String, Vec<Item>)>::new(), true);
         for item in self.list()?.all().filter(|it| Some(it.id) != but_for && it.keeping() != Some(Keeping::Removed)) {
             let State::Stored { bureau, .. } = &item.state else { continue };
@@ -238,11 +244,14 @@ impl<'a> Outbox<'a> {
                 }
                 let unfetched = items.iter().find(|item| item.keeping().is_none());
                 let why = why.context(format!("cannot ask whether the bureau {bureau} still has it"));
-                delayed(host, unfetched.unwrap_or(&items[0]), why)?;
+                if why.is::<Interrupted>() {
+                    return Err(why);
+                }
+                host.tell(unfetched.unwrap_or(&items[0]), News::Delayed(&why));
                 is_well &= unfetched.is_none();
             }
         }
-        Ok(self.send_waiting(host).await? && is_well)
+        Ok(is_well)
     }
 
     /// Tends it until editors have all but the items that have stopped, and with `until_released`, until her copies have gone too.
@@ -271,7 +280,7 @@ impl<'a> Outbox<'a> {
     }
 
     /// An outbox may run for days, so each session starts from her home as it is then. One that cannot be read gives no consent.
-    fn reporter_now(&self) -> Reporter {
+    pub(super) fn reporter_now(&self) -> Reporter {
         Reporter::open_with(self.reporter.home.clone(), Some(self.reporter.identity.clone())).unwrap_or_else(|_| {
             let settings = Settings { steady: None, start_anywhere: None, ..self.reporter.settings.clone() };
             Reporter { settings, ..self.reporter.clone() }
@@ -282,7 +291,7 @@ impl<'a> Outbox<'a> {
     async fn follow(&self, id: &mut ItemId, host: &impl Host) -> anyhow::Result<Option<Entry>> {
         let (former, mark) = (*id, entry::former_id_mark(*id));
         loop {
-            if let Some(entry) = self.take(*id, true, host).await? {
+            if let Some(entry) = self.take(*id, host).await? {
                 (*id != former).then(|| host.tell(entry.item(), News::Renamed(former)));
                 return Ok(Some(entry));
             }
@@ -292,47 +301,18 @@ impl<'a> Outbox<'a> {
         }
     }
 
-    /// `None` if it has left the outbox, or if another program has it and this one `waits` for none.
-    async fn take(&self, id: ItemId, waits: bool, host: &impl Host) -> anyhow::Result<Option<Entry>> {
+    /// Waits until no other program has it. `None` if it has left the outbox.
+    async fn take(&self, id: ItemId, host: &impl Host) -> anyhow::Result<Option<Entry>> {
         loop {
             match Entry::take(&self.folder, id)? {
-                None if waits && self.folder.join(id.to_string()).try_exists()? => pause(host, TURN_POLL).await?,
+                None if self.folder.join(id.to_string()).try_exists()? => pause(host, TURN_POLL).await?,
                 entry => return Ok(entry),
             }
         }
     }
 
-    async fn send_waiting(&self, host: &impl Host) -> anyhow::Result<bool> {
-        let (mut refused, mut is_well) = (Vec::<(Settings, anyhow::Error)>::new(), true);
-        let is_waiting = |item: &Item| matches!(item.state, State::Waiting { .. });
-        for item in self.list()?.items.iter().filter(|item| is_waiting(item)) {
-            let Some(mut entry) = self.take(item.id, self.takes_turns, host).await? else {
-                // The program that has it may end at any time.
-                is_well &= !self.folder.join(item.id.to_string()).exists();
-                continue;
-            };
-            if !is_waiting(entry.item()) {
-                continue;
-            }
-            let has_made_tag = self.posted.lock().contains(&entry.item().id);
-            let mut attempt = Attempt { entry: &mut entry, reporter: &self.reporter_now(), host, has_made_tag };
-            // What the network has refused one item, it would refuse each of the others after as long a wait.
-            if let Some((_, why)) = refused.iter().find(|(terms, _)| *terms == item.terms) {
-                attempt.note(why);
-                continue;
-            }
-            match attempt.connect().await {
-                Ok((line, profile)) => match attempt.send(line, profile).await {
-                    Ok(_) => {}
-                    // Each attempt is a session in the log, so one that waits for a person is not made often.
-                    Err(why) => is_well &= delayed(host, item, why)?.is::<Stuck>(),
-                },
-                Err(why) if why.is::<Wanted>() => is_well = false,
-                Err(why) if why.is::<Refusal>() => refused.push((item.terms.clone(), delayed(host, item, why)?)),
-                Err(why) => is_well &= delayed(host, item, why)?.is::<Stuck>(),
-            }
-        }
-        Ok(is_well && refused.is_empty())
+    pub(super) fn attempt<'b, H>(&self, entry: &'b mut Entry, reporter: &'b Reporter, host: &'b H) -> Attempt<'b, H> {
+        Attempt { has_made_tag: self.posted.lock().contains(&entry.item().id), entry, reporter, host }
     }
 
     /// The items must have been stored before this call, and be asked after alike.
@@ -542,13 +522,4 @@ impl<'a> Outbox<'a> {
         ids.sort();
         Ok(ids)
     }
-}
-
-/// Tells of a delay, unless it was she who stopped the work.
-fn delayed(host: &impl Host, item: &Item, why: anyhow::Error) -> anyhow::Result<anyhow::Error> {
-    if why.is::<Interrupted>() {
-        return Err(why);
-    }
-    host.tell(item, News::Delayed(&why));
-    Ok(why)
 }

@@ -2,6 +2,7 @@
 
 mod shunning;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_protocol::mail::Held;
@@ -69,6 +70,16 @@ fn facts(account: &Account, is_closed: bool) -> Facts {
     }
 }
 
+/// What an attempt knows once the item is sealed to its editors.
+struct Addressed {
+    editors: Arc<Editors>,
+    bureau: String,
+    /// No other attempt has used its tag.
+    is_first: bool,
+    /// It is new, and may go to another bureau.
+    is_hasty: bool,
+}
+
 pub struct Attempt<'a, H> {
     pub entry: &'a mut Entry,
     pub reporter: &'a Reporter,
@@ -88,7 +99,7 @@ impl<H: Host> Attempt<'_, H> {
             self.entry.change(|item| item.state = State::Stopped)?;
             return Err(Stuck::Stopped.into());
         }
-        connected.inspect_err(|why| self.note(why))
+        connected.inspect_err(|why| self.entry.note(why))
     }
 
     async fn connect_elsewhere(&mut self, why: anyhow::Error) -> anyhow::Result<(Line, Profile)> {
@@ -167,11 +178,15 @@ impl<H: Host> Attempt<'_, H> {
     /// The entry says "stored" last, so a crash before the log has heard of the delivery leads to another attempt.
     async fn send_once(&mut self, line: Line, profile: Profile) -> anyhow::Result<Result<Sent, Day>> {
         let (host, stop_after) = (self.host, profile.stop_after);
-        let stored = unless_wanted(self.entry.wanted(), self.upload(&line, profile)).await;
+        let stored = match self.address(&line, &profile).await {
+            Ok(addressed) => unless_wanted(self.entry.wanted(), self.upload(&line, profile, addressed)).await,
+            Err(why) => Err(why),
+        };
         let (mut earlier, mut first_day) = (None, None);
         match &stored {
             Ok((upload, _)) => {
                 line.client().note_delivery();
+                host.tell(self.entry.item(), News::Arrived(&line));
                 earlier = unless_stopped(host, async { Ok(upload.earlier(&line).await) }).await.ok().flatten();
             }
             Err(why) if is_too_early(why) && !self.entry.item().has_left() => {
@@ -193,7 +208,7 @@ impl<H: Host> Attempt<'_, H> {
         if let Some(first_day) = first_day {
             return Ok(Err(first_day));
         }
-        let (upload, bureau) = stored.inspect_err(|why| self.note(why))?;
+        let (upload, bureau) = stored.inspect_err(|why| self.entry.note(why))?;
         let stored_as = Some(upload.id());
         self.entry.note_checked();
         let (is_closed, earlier) = (closed.is_ok(), earlier.as_ref());
@@ -204,26 +219,34 @@ impl<H: Host> Attempt<'_, H> {
             proved_round_trips: tally.proved.trips + attempts.proved,
             grounds: grounds.clone(),
         });
-        self.entry.change(|item| {
-            item.state = State::Stored { bureau: bureau.clone(), facts, support, keeping: None };
-            item.stored_as = stored_as;
-        })?;
+        let state = State::Stored { bureau: bureau.clone(), facts, support, keeping: None };
+        self.entry.apart(move |entry| entry.change(|item| (item.state, item.stored_as) = (state, stored_as))).await?;
         let sent = Sent { account: upload.settle(&tally, is_closed, earlier), bureau, tally, closed };
         host.tell(self.entry.item(), News::Stored(&sent));
         Ok(Ok(sent))
     }
 
     /// Every attempt asks who the editors are, and again just before the cover goes, so nothing leaves that a revoked one could open.
-    async fn upload(&mut self, line: &Line, profile: Profile) -> anyhow::Result<(Upload, String)> {
+    async fn address(&mut self, line: &Line, profile: &Profile) -> anyhow::Result<Addressed> {
         let is_first = self.entry.begin_attempt()? && self.has_made_tag;
-        let editors = unless_stopped(self.host, editors(line, self.reporter, &self.entry.item().story)).await?;
-        let (bureau, mailbox) =
-            (line.client().last_bureau().context("no bureau has answered")?, Mailbox::of(self.reporter));
+        let editors = unless_stopped(self.host, editors(line, self.reporter, &self.entry.item().story));
+        let editors = Arc::new(unless_wanted(self.entry.wanted(), editors).await?);
+        let bureau = line.client().last_bureau().context("no bureau has answered")?;
         line.client().keep_to(bureau.clone());
-        mailbox.expect_replies_at(&bureau, &profile.policy)?;
-        self.entry.address(self.reporter, &editors, mailbox.key().shelf())?;
         let is_hasty = self.entry.item().begun_at.is_none() && self.may_leave(&bureau);
-        self.entry.change(|item| item.begun_at = Some(bureau.clone()))?;
+        let (reporter, policy, to, at) =
+            (self.reporter.clone(), profile.policy.clone(), editors.clone(), bureau.clone());
+        let address = move |entry: &mut Entry| {
+            let mailbox = Mailbox::of(&reporter);
+            mailbox.expect_replies_at(&at, &policy)?;
+            entry.address(&reporter, &to, mailbox.key().shelf())?;
+            entry.change(|item| item.begun_at = Some(at))
+        };
+        self.entry.apart(address).await.map(|()| Addressed { editors, bureau, is_first, is_hasty })
+    }
+
+    async fn upload(&self, line: &Line, profile: Profile, addressed: Addressed) -> anyhow::Result<(Upload, String)> {
+        let Addressed { editors, bureau, is_first, is_hasty } = addressed;
         let (parcel, reporter) = (self.entry.parcel(), self.reporter.clone());
         let check = self.entry.checker(reporter.clone());
         // Damage from before the hashing fails the check, and any since then fails the inbox's.
@@ -234,7 +257,7 @@ impl<H: Host> Attempt<'_, H> {
         let upload = unless_stopped(self.host, async { spawn_blocking(prepare).await? }).await?;
         let item = self.entry.item();
         self.host.tell(item, News::Leaving(&editors.masthead, upload.manifest().size));
-        let holders = parking_lot::Mutex::new(editors.holders);
+        let holders = parking_lot::Mutex::new(editors.holders.clone());
         let are_editors_still = || async {
             let now = masthead(line, self.reporter, &item.story).await?.holders;
             let keys = now.keys();
@@ -271,13 +294,6 @@ impl<H: Host> Attempt<'_, H> {
             (Stored { item, parcel, folder: self.entry.folder(), reporter: self.reporter }, holders.into_inner());
         unless_stopped(self.host, async { Ok(stored.hand_over(line, &holders, &[]).await) }).await.ok();
         Ok((upload, bureau))
-    }
-
-    /// The note is only for her to read, so a home that cannot be written may lose it.
-    pub fn note(&mut self, why: &anyhow::Error) {
-        if !why.is::<Interrupted>() && !why.is::<Wanted>() {
-            self.entry.change(|item| item.state = State::Waiting { trouble: Some(format!("{why:#}")) }).ok();
-        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! `alibi post`, `alibi outbox` and `alibi replies`.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -297,8 +298,9 @@ fn facts_in_words(facts: &Facts) -> String {
 /// Tells of the outbox's work on standard error.
 struct Terminal<'a> {
     way_in: &'a WayIn,
-    meter: RefCell<Option<Meter>>,
-    last_delay: RefCell<String>,
+    /// Of the items that are leaving, by size. Only the largest's is shown.
+    meters: RefCell<BTreeMap<(u64, ItemId), Meter>>,
+    last_delays: RefCell<BTreeMap<ItemId, String>>,
     has_connected: Cell<bool>,
     /// How long its latest connection took.
     took: Cell<Duration>,
@@ -313,8 +315,8 @@ impl<'a> Terminal<'a> {
     fn new(way_in: &'a WayIn) -> anyhow::Result<Self> {
         crate::signals::stop_signal().map(|_| Self {
             way_in,
-            meter: RefCell::default(),
-            last_delay: RefCell::default(),
+            meters: RefCell::default(),
+            last_delays: RefCell::default(),
             has_connected: Cell::default(),
             took: Cell::default(),
             has_done_its_own: Cell::default(),
@@ -339,12 +341,14 @@ impl Host for Terminal<'_> {
             return super::errands::connect(reporter, profile, self.took.get()).await;
         }
         let began = Instant::now();
-        let reach = async |reporter: &Reporter, profile| running::reach(Client::start(reporter, profile)?).await;
-        // Once one bureau has answered, another's silence is no reason to show a landmark her address.
-        let (line, _) = match self.has_connected.get() {
-            true => reach(reporter, profile).await?,
-            false => self.way_in.enter_unattended(reporter.clone(), profile, reach).await?,
+        let reach = async |reporter: &Reporter, profile| {
+            match running::reach(Client::start(reporter, profile)?).await {
+                // Once one bureau has answered, another's silence is no reason to show a landmark her address.
+                Err(why) if !self.has_connected.get() => Err(why),
+                outcome => Ok(outcome),
+            }
         };
+        let (line, _) = self.way_in.enter_unattended(reporter.clone(), profile, reach).await??;
         self.has_connected.set(true);
         self.took.set(began.elapsed());
         Ok(line)
@@ -355,9 +359,9 @@ impl Host for Terminal<'_> {
     }
 
     fn tell(&self, item: &Item, news: News<'_>) {
-        let (id, mut meter) = (item.id, self.meter.borrow_mut());
+        let (id, mut meters) = (item.id, self.meters.borrow_mut());
         if !matches!(news, News::Progress(..)) {
-            *meter = None;
+            meters.retain(|(_, of), _| *of != id && !matches!(news, News::Renamed(former) if former == *of));
         }
         match news {
             News::Leaving(masthead, size) => {
@@ -372,9 +376,13 @@ impl Host for Terminal<'_> {
                         masthead.unsigned
                     );
                 }
-                *meter = Some(Meter::new(size));
+                meters.insert((size, id), Meter::new(size));
             }
-            News::Progress(progress, line) => meter.iter_mut().for_each(|meter| meter.show(progress.clone(), line)),
+            News::Progress(progress, line) => {
+                if let Some(mut largest) = meters.last_entry().filter(|it| it.key().1 == id) {
+                    largest.get_mut().show(progress, line);
+                }
+            }
             News::Stored(sent) => {
                 self.has_stored.set(true);
                 sent.closed.as_ref().inspect_err(|unfinished| eprintln!("alibi: {unfinished}")).ok();
@@ -383,10 +391,11 @@ impl Host for Terminal<'_> {
                 sent.account.doubt.iter().for_each(|doubt| eprintln!("Its verdict is in doubt, since {doubt}."));
                 eprintln!("Stored {id:.8} at the bureau {}: {}.", sent.bureau, facts_in_words(&sent.facts()));
             }
+            News::Arrived(_) => {}
             News::MayHaveArrived => self.may_have_arrived.set(true),
             News::Delayed(why) => {
                 let said = format!("Waiting with {id:.8}: {why:#}");
-                if self.last_delay.replace(said.clone()) != said {
+                if self.last_delays.borrow_mut().insert(id, said.clone()).as_ref() != Some(&said) {
                     eprintln!("{said}");
                 }
             }
