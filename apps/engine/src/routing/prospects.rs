@@ -592,6 +592,33 @@ mod tests {
     }
 
     #[test]
+    fn she_goes_where_a_planner_picks_unless_she_knows_better_and_then_picks_for_herself_for_a_while() {
+        let bureau = |number: u8| Bureau {
+            name: number.to_string(),
+            peer: Peer { key: PublicKey([number; 32]), address: ([192, 0, 2, number], 7400).into() },
+            place: Disc::new(Point::from_degrees(50.0, number.into()).unwrap(), 0),
+        };
+        let (known, mut prospects) = ([1, 2, 3].map(bureau), Prospects::default());
+        prospects.list(known.iter(), &PublicKey([0; 32]), None, &Policy::new([], true));
+        let [hers, well, silent] = known.map(|it| it.peer.key);
+        let (plan, request) = (
+            Plan { relays: Vec::new(), routes: Vec::new() },
+            Request::Message { service: "wiki".into(), body: Vec::new() },
+        );
+        let mut errand = errand(hers, &request);
+        assert_eq!(prospects.picked(well, &plan, errand), Some(well));
+        assert_eq!(prospects.best(Errand { current: Some(well), ..errand }), Some(well));
+        for (picked, has_streams) in [(silent, false), (PublicKey([9; 32]), false), (well, true)] {
+            prospects.silent(silent, errand);
+            assert!(prospects.would_go_anywhere(errand));
+            assert_eq!(prospects.picked(picked, &plan, Errand { has_streams, ..errand }), None);
+            assert!(!prospects.would_go_anywhere(errand));
+            assert_eq!(prospects.picked(hers, &plan, errand), Some(hers));
+            errand.now = errand.now + PASSED_FOR;
+        }
+    }
+
+    #[test]
     fn she_hears_that_there_is_no_such_service_only_once_every_instance_has_said_so() {
         let (mut prospects, keys, request) = at_the_first(&["paris", "paris"]);
         let [nowhere, not_here] =

@@ -91,3 +91,70 @@ fn firsts<'a>(lucky: &Scene<'a>, bureaus: &[&'a Node], slack: i32) -> Vec<Stage<
     };
     firsts.into_iter().filter_map(for_her).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use alibi_protocol::advice::{Answer, Goal, Request};
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use crate::tests::{endpoint, goal, key, landmark, map_of, volunteer};
+    use crate::{Map, Planning, Settings};
+
+    const BUREAUS: std::ops::Range<u32> = 1_000..1_020;
+
+    fn place(random: &mut StdRng) -> (f64, f64) {
+        (random.random_range(20.0..60.0), random.random_range(-20.0..50.0))
+    }
+
+    fn map(volunteers: u32, random: &mut StdRng) -> Map {
+        let entries = (0..volunteers).chain(970..BUREAUS.end).map(|number| match number {
+            ..970 => volunteer(number, place(random)),
+            970..1_000 => landmark(number, place(random)),
+            _ => endpoint(number, &number.to_string(), place(random)),
+        });
+        map_of(&Vec::from_iter(entries))
+    }
+
+    #[test]
+    fn one_request_finds_a_plan_wherever_asking_for_each_bureau_in_turn_would() {
+        for volunteers in [100, 400] {
+            let random = &mut StdRng::seed_from_u64(1);
+            let (map, planning) = (map(volunteers, random), Planning::new(Settings::default()));
+            let (mut moved, mut refused) = (0, 0);
+            for never in ["CH", "DE", "IT", "TR", "LY"].repeat(8) {
+                let goal = goal(place(random), &[never], false);
+                let to = |endpoint| Request { any_bureau: true, ..Request::new(Goal { endpoint, ..goal.clone() }) };
+                let mut has_plan = |bureau: &_| matches!(planning.answer(&map, &to(*bureau), random), Answer::Plan(_));
+                let working = Vec::from_iter(BUREAUS.map(key).filter(&mut has_plan));
+                let asked = key(BUREAUS.start);
+                match planning.answer(&map, &Request { may_redirect: true, ..to(asked) }, random) {
+                    Answer::PlanTo(picked, _) => {
+                        assert!(working.contains(&picked), "{goal:?}");
+                        moved += usize::from(!working.contains(&asked));
+                    }
+                    Answer::Plan(_) => assert!(working.contains(&asked), "{goal:?}"),
+                    // Among few relays a gamble may still work, and is named.
+                    Answer::Refused(refusal) => {
+                        assert!(working.is_empty() || !refusal.bureaus.is_empty(), "{goal:?}");
+                        refused += 1;
+                    }
+                    other => panic!("{other:?}"),
+                }
+            }
+            assert!(moved > 3 && refused > 3, "{moved} {refused}");
+        }
+    }
+
+    #[test]
+    fn under_echo_her_second_relay_is_a_landmark_although_none_is_needed() {
+        let random = &mut StdRng::seed_from_u64(1);
+        let (map, planning) = (map(400, random), Planning::new(Settings::default()));
+        for echo in [false, true] {
+            let goal = Goal { endpoint: key(BUREAUS.start), ..goal(place(random), &["AU"], false) };
+            let answer = planning.answer(&map, &Request { echo, ..Request::new(goal) }, random);
+            let Answer::Plan(plan) = answer else { panic!("{answer:?}") };
+            assert_eq!(plan.hops(&plan.routes[0]).unwrap()[1].is_anchor(), echo);
+        }
+    }
+}

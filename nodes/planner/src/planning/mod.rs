@@ -46,7 +46,7 @@ const MOST_RELAYS: usize = 18;
 const MOST_ROUTES: usize = 32;
 /// A large network changes too slowly to mend a refusal that load had no part in, so the same request gets it again.
 const KEPT_REFUSALS: usize = 100_000;
-const REFUSAL_KEPT_S: u32 = 30;
+const REFUSAL_KEPT_S: u32 = 15;
 /// Naming other bureaus costs more than the refusal itself. A client who cannot move to one by herself is told of them
 /// only while the planner makes fewer than this many such refusals a second.
 const ADVISED_PER_S: u32 = 10;

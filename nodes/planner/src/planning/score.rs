@@ -92,13 +92,19 @@ pub(super) struct Grade {
 }
 
 /// Every grade, the least risky first.
-pub(super) static GRADES: LazyLock<Vec<Grade>> = LazyLock::new(|| {
-    let grade = |class: Class, slack| Grade { class, slack, risk: class.risk + risk(slack) };
+pub(super) static GRADES: LazyLock<Vec<Grade>> = LazyLock::new(|| grades(0.0));
+/// Under `echo` each question crosses her whole first stage, and her reply waits for it. So where relays are many, a circuit whose
+/// second relay is no landmark comes after one whose is.
+pub(super) static ECHO_GRADES: LazyLock<Vec<Grade>> = LazyLock::new(|| grades(2.5 * LANDMARK_RISK));
+
+fn grades(long_first_risk: f32) -> Vec<Grade> {
+    let first_risk = |class: Class| if class.head > 1 { long_first_risk } else { 0.0 };
+    let grade = |class: Class, slack| Grade { class, slack, risk: class.risk + first_risk(class) + risk(slack) };
     let grades = LEVELS_US.iter().flat_map(|level_us| Class::ALL.map(|class| grade(class, level_us / TICK_US)));
     let mut grades = Vec::from_iter(grades.filter(|grade| grade.class.slacks().contains(&grade.slack)));
     grades.sort_by(|a, b| a.risk.total_cmp(&b.risk));
     grades
-});
+}
 
 /// The share of round trips that would be late with this weighed slack.
 pub(super) fn risk(slack: i32) -> f32 {

@@ -10,7 +10,9 @@ use super::draw::{Course, Draw};
 use super::field::Field;
 use super::graph::{Graph, Reach};
 use super::scene::{Predicted, Scene};
-use super::score::{Class, GOOD_SLACK, GRADES, Grade, LEAST_LONG_SLACK, MOST_SLACK, ROOMY_SLACK, SAFE_SLACK, Stage};
+use super::score::{
+    Class, ECHO_GRADES, GOOD_SLACK, GRADES, Grade, LEAST_LONG_SLACK, MOST_SLACK, ROOMY_SLACK, SAFE_SLACK, Stage,
+};
 use crate::map::{NEVER, Node};
 
 const WANTED_ROUTES: usize = 5;
@@ -167,7 +169,8 @@ impl<'s, 'a> Search<'s, 'a> {
         let mut guards: Vec<&Node> = setting.request.guards.iter().filter_map(|&id| setting.map.node(id)).collect();
         guards.retain(|guard| setting.may_enter(guard) && setting.allows(guard));
         let (mut routes, mut best_risk) = (Vec::new(), f32::INFINITY);
-        for grade in GRADES.iter().filter(|grade| grade.slack >= least && setting.classes().contains(&grade.class)) {
+        let grades = if setting.request.echo && !setting.map.is_sparse() { &ECHO_GRADES } else { &GRADES };
+        for grade in grades.iter().filter(|grade| grade.slack >= least && setting.classes().contains(&grade.class)) {
             let settled = routes.len() >= wanted(&routes) && guards.is_empty();
             let roomy = routes.iter().filter(|route| route.weighed_slack >= SAFE_SLACK).count();
             if settled || roomy >= ENOUGH_ROUTES.0 && grade.risk > best_risk + ENOUGH_ROUTES.1 {
