@@ -2,10 +2,11 @@
 """Times an upload and a download on real processes, beside TCP with BBR over the same link, and checks every byte.
 
     cargo build --release -p alibi -p alibi-earth --bins --example link
-    sudo bench/links.py [--echo] MBIT,RTT_MS,BUFFER_MS,LOSS_PERCENT...
+    sudo bench/links.py [--echo] MBIT,RTT_MS,BUFFER_MS,LOSS_PERCENT[,JITTER_MS,STALLS_PER_S]...
+    sudo bench/links.py --echo --slack-ms 25 --seconds 20 40,30,200,0.2,1,0.1 12,60,200,1,4,0.5   # Wi-Fi, and 4G
 
 The reporter and the network each get a network namespace, and the link joins them. She forbids an area that is just far
-enough away to leave the slack. Goodput is counted from ten RTTs after the first byte.
+enough away to leave the slack, before any jitter. Goodput is counted from ten RTTs after the first byte.
 """
 
 import argparse
@@ -44,6 +45,8 @@ class Link:
     rtt_ms: float
     buffer_ms: float
     loss_percent: float
+    jitter_ms: float = 0
+    stalls_per_s: float = 0
 
 
 class Meter:
@@ -153,7 +156,9 @@ class Bench:
             return subprocess.Popen(["ip", "netns", "exec", space, self.alibi, *arguments], stdout=said, stderr=said)
 
     def join_by(self, link: Link) -> "subprocess.Popen[bytes]":
-        numbers = map(str, [link.mbit, link.buffer_ms, link.rtt_ms, link.loss_percent / 100])
+        numbers = map(
+            str, [link.mbit, link.buffer_ms, link.rtt_ms, link.loss_percent / 100, link.jitter_ms, link.stalls_per_s]
+        )
         command = ["chrt", "--fifo", "1", str(self.link_program), *numbers]
         return subprocess.Popen(command, stdin=self.tuns[0], stdout=self.tuns[1])
 
@@ -255,9 +260,10 @@ def main() -> None:
         bench = Bench(*programs, stack)
         bench.set_up(asked.echo)
         print(
-            "| Mbit/s | RTT, ms | Buffer, ms | Loss, % | TCP, Mbit/s | Up, of TCP | Unproved | Down, of TCP | Unproved |"
+            "| Mbit/s | RTT, ms | Buffer, ms | Loss, % | Jitter, ms | Stalls a second "
+            "| TCP, Mbit/s | Up, of TCP | Unproved | Down, of TCP | Unproved |"
         )
-        print("|---" * 9 + "|")
+        print("|---" * 11 + "|")
         for link in asked.links:
             bench.measure(link, asked.slack_ms, asked.seconds)
 

@@ -10,7 +10,7 @@
 //!   the queue drain.
 //! - The cells in flight at a cut left at the earlier rate. If they find the queue gone, it was not hers, and the cut is undone.
 //!
-//! `journal/congestion.md` has the designs that lost.
+//! `journal/congestion.md` and `journal/the-pace-of-pieces.md` have the designs that lost.
 
 use std::time::Duration;
 
@@ -26,6 +26,7 @@ use super::resends::Resends;
 use super::size::Size;
 use super::slack::REACH;
 use crate::Flow;
+use crate::attempt::Attempt;
 use crate::turn::Turn;
 
 /// The least and the largest step, as shares of the rate.
@@ -38,6 +39,10 @@ const VAIN_CUTS: u32 = 3;
 const LEAST_SPARE: f64 = 0.3;
 /// How many short messages may run ahead of their mean rate.
 const MESSAGE_BURST: f64 = 12.0;
+/// What a rest leaves of the rate.
+const AFTER_REST: f64 = 0.9;
+/// Pieces take a second circuit from this share of what the first one's relays allow, and leave it below that.
+const SECOND_SHARES: [f64; 2] = [0.99, 0.8];
 /// She spares her circuits once only so many are left, if her round trips have at least so many cells.
 const SPARING: (usize, u32) = (4, 8);
 
@@ -70,6 +75,10 @@ pub struct Pace {
     /// Whether a round trip of bulk was ever later than jitter explains.
     has_stalled: bool,
     is_short_of_circuits: bool,
+    /// Whether an upload has left a circuit for want of slack. Any other such is kept as the standby.
+    pub has_left_tight: bool,
+    /// The pace of her pieces on the standby, while a relay and not her link limits this one.
+    second: Option<Box<Pace>>,
 }
 
 /// How things stood before the latest cut for a queue, while answers to earlier cells may yet undo it.
@@ -98,7 +107,26 @@ impl Pace {
             self.cut_to(if self.rate == 0.0 { path.first_rate() } else { self.rate });
         }
         // Her own queue must not pass for a loss of slack.
-        self.path = Path { slack_s: path.slack_s.max(self.path.slack_s), ..path };
+        let (slack_s, has_pieces) = (path.slack_s.max(self.path.slack_s), self.size.are_pieces);
+        let first_slack_s = if has_pieces { path.first_slack_s.max(slack_s) } else { slack_s };
+        self.path = Path { slack_s, first_slack_s, has_pieces, ..path };
+    }
+
+    /// Whether pieces should also go by the standby.
+    pub fn wants_second(&mut self) -> bool {
+        let share = SECOND_SHARES[usize::from(self.second.is_some())];
+        let is_wanted = self.size.are_pieces && self.rate >= share * self.path.greatest_rate(self.size.cells());
+        self.second = is_wanted.then(|| {
+            self.second
+                .take()
+                .unwrap_or_else(|| Self { size: self.size, rate: self.rate / 8.0, ..Self::default() }.into())
+        });
+        is_wanted
+    }
+
+    /// This pace, or the standby's.
+    pub fn lane(&mut self, is_second: bool) -> Option<&mut Self> {
+        if is_second { self.second.as_deref_mut() } else { Some(self) }
     }
 
     /// Takes word that she may be on another link. What is still in flight says nothing of that one.
@@ -117,6 +145,11 @@ impl Pace {
         self.has_had_bulk.then_some((self.path.deviation_s() * 1e6) as u32)
     }
 
+    /// Whether an upload has had to wait for it.
+    pub fn holds_pieces(&self) -> bool {
+        self.has_had_bulk && self.size.are_pieces
+    }
+
     /// The time between two cells.
     pub fn gap(&self) -> Duration {
         Duration::from_secs_f64(1.0 / self.rate.max(SLOW_LINK))
@@ -128,7 +161,7 @@ impl Pace {
 
     /// Whether cells are too far apart to keep cues coming.
     fn awaits_cues(&self, cells_apart: u32) -> bool {
-        self.path.is_echoed && self.rate * self.path.cue_s() < 1.5 * f64::from(cells_apart)
+        self.path.is_echoed && self.rate * self.path.cueing_s()[2] < 1.125 * f64::from(cells_apart)
     }
 
     fn spacing(&self) -> Spacing {
@@ -159,12 +192,16 @@ impl Pace {
     }
 
     /// Counts a round trip that starts, and spaces its cells.
-    pub fn take(&mut self, cells: u32, is_bulk: bool, wire: &mut ClientCircuit, now: Stamp) -> Ticket {
+    pub fn take(&mut self, cells: u32, attempt: &Attempt, wire: &mut ClientCircuit, now: Stamp) -> Ticket {
+        let is_bulk = attempt.is_bulk();
         let spacing = if cells == 1 && !is_bulk { self.message_spacing(seconds(now)) } else { self.spacing() };
         // Cells go a little faster than round trips start, so that none gather at either end.
         wire.set_pace(Duration::from_secs_f64(spacing.within(cells).min(0.98 * spacing.gap)));
         let ticket = self.pacer.take(cells, is_bulk, &spacing, seconds(now));
         self.has_had_bulk |= is_bulk && ticket.was_held;
+        if is_bulk && cells > 1 {
+            self.size.are_pieces = attempt.offer.is_piece;
+        }
         ticket
     }
 
@@ -172,9 +209,9 @@ impl Pace {
     pub fn cueing(&mut self, ticket: &Ticket, request_cells: u32, now: Stamp) -> Cueing {
         self.cells_apart = ticket.cells / request_cells;
         let trip_s = f64::from(ticket.cells) / self.rate;
-        let times_s = [self.path.cue_s(), trip_s / f64::from(request_cells), trip_s + self.path.rtt_s];
-        let [oldest, every, lasts] = times_s.map(Duration::from_secs_f64);
-        Cueing { oldest, every, weight: self.cells_apart, until: now + lasts }
+        let [every, lasts] = [trip_s / f64::from(request_cells), trip_s + self.path.rtt_s].map(Duration::from_secs_f64);
+        let [oldest, riding, interval] = self.path.cueing_s().map(Duration::from_secs_f64);
+        Cueing { oldest, riding, interval, every, weight: self.cells_apart, until: now + lasts }
     }
 
     /// Counts cells that took her link unasked, and returns how long the cells under way should wait for them. A train
@@ -199,8 +236,18 @@ impl Pace {
         let window_cells = (rate * (flight_s + self.path.room_s())) as u32 + 3 * piece_cells;
         // Four round trips in one stall stop a circuit for good, so her last circuits carry one at a time.
         let is_sparing = self.is_short_of_circuits && self.has_stalled && piece_cells >= SPARING.1;
-        let window_cells = if is_sparing { 1 } else { window_cells };
-        Flow { piece_cells, window_cells, cells_per_s: rate.ceil() as u32, cell_bytes }
+        let window_cells = if is_sparing && !self.size.are_pieces { 1 } else { window_cells };
+        let flow = Flow { piece_cells, window_cells, cells_per_s: rate.ceil() as u32, cell_bytes };
+        let Some(more) = self.second.as_ref().filter(|it| it.path.link.is_some()).map(|it| it.flow()) else {
+            return flow;
+        };
+        Flow {
+            // Shorter pieces hasten the second's search, but their replies load the first's relays.
+            piece_cells: piece_cells.min(more.piece_cells.max(8)),
+            window_cells: window_cells + more.window_cells,
+            cells_per_s: flow.cells_per_s + more.cells_per_s,
+            cell_bytes: cell_bytes.min(more.cell_bytes),
+        }
     }
 
     /// Takes a round trip whose every cell was timed, and what it had to spare.
@@ -310,6 +357,13 @@ impl Pace {
         self.uncut = look.has_bulk.then_some(Uncut { rate, changed, cut, steps_left, queued_rate, queue_s, pause_s });
     }
 
+    /// Takes word that her pieces have rested a circuit. That drains any queue before it can be seen to grow, and jitter spoils
+    /// more the fuller a link is.
+    pub fn rested(&mut self) {
+        self.steps_left = CALM_STEPS;
+        (self.rate, self.uncut) = ((self.rate * AFTER_REST).max(self.path.first_rate().min(self.rate)), None);
+    }
+
     /// Takes a round trip that lost a cell.
     pub fn lost(&mut self, ticket: Ticket, passage: Passage, now: Stamp) {
         // What a full buffer dropped was answered as a queue.
@@ -322,7 +376,7 @@ impl Pace {
         if let Some((rate, is_news)) = self.policer.lost(ticket, cells, least_s, self.pacer.place(), now_s) {
             // The rest of its losses are known by the end of this pause.
             self.pacer.pause(f64::from(is_news) * 2.0 * self.path.rtt_s, now_s);
-            (self.steps_left, self.size) = (CALM_STEPS, Size::default());
+            (self.steps_left, self.size) = (CALM_STEPS, self.size.afresh());
             self.cut_to(rate);
         }
     }

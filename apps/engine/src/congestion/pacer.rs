@@ -28,6 +28,8 @@ pub struct Ticket {
     /// Whether it waited for the pacer. A rate that is not used does not rise.
     pub was_held: bool,
     pub is_bulk: bool,
+    /// Whether it went by the standby, at that one's own pace.
+    pub is_second: bool,
 }
 
 #[derive(Debug, Default)]
@@ -73,7 +75,8 @@ impl Pacer {
         if start_s > self.next_s + 1e-6 {
             self.train = self.place;
         }
-        let ticket = Ticket { place: self.place, cells, at_s: start_s, train: self.train, was_held, is_bulk };
+        let ticket =
+            Ticket { place: self.place, cells, at_s: start_s, train: self.train, was_held, is_bulk, is_second: false };
         self.due_s = self.due_s.max(start_s) + f64::from(cells) * spacing.gap;
         self.next_s = start_s + f64::from(cells) * spacing.within(cells);
         (self.place, self.is_holding) = (self.place + u64::from(cells), false);

@@ -20,7 +20,9 @@ pub struct Path {
     pub rtt_s: f64,
     /// The RTT to the nearest hop that has been timed. Her link takes no longer than this to send a cell.
     pub nearest_s: f64,
+    /// What its tightest stage has to spare, and its first, which has her link and the cues.
     pub slack_s: f64,
+    pub first_slack_s: f64,
     pub jitter_s: f64,
     /// What its smallest relay says that it can send, and what questions and answers leave of that.
     pub capacity: u32,
@@ -28,6 +30,8 @@ pub struct Path {
     pub cell_bytes: u32,
     pub is_echoed: bool,
     pub is_tcp: bool,
+    /// Whether her bulk is an upload's pieces, whose spoiling costs only their bytes.
+    pub has_pieces: bool,
 }
 
 impl Path {
@@ -59,13 +63,23 @@ impl Path {
 
     /// How old a cue may be.
     pub fn cue_s(&self) -> f64 {
-        let spare_s = (self.slack_s - 3.0 * self.jitter_s).max(self.slack_s / 2.0);
+        let spare_s = (self.first_slack_s - 3.0 * self.jitter_s).max(self.first_slack_s / 2.0);
         if self.is_echoed { (0.4 * spare_s).min(2.0 * SLACKS_S[1]) } else { 0.0 }
+    }
+
+    /// For [`Cueing`](alibi_onion::client::Cueing): a cue's life, and the times between questions that ride and that do not.
+    ///
+    /// Questions ride on pieces for nothing, so they come often, and a cue is dropped only once it has little chance.
+    pub fn cueing_s(&self) -> [f64; 3] {
+        match self.has_pieces {
+            true => [0.6, 0.2, 0.4].map(|share| share * self.first_slack_s.clamp(SLACKS_S[0], 4.0 * SLACKS_S[1])),
+            false => [1.0, 0.75, 0.75].map(|share| share * self.cue_s()),
+        }
     }
 
     /// The slack that her own queue may use.
     pub fn room_s(&self) -> f64 {
-        (self.slack_s - 0.6 * self.cue_s()).clamp(SLACKS_S[0], SLACKS_S[1] + 6.0 * self.jitter_s)
+        self.slack_s.min(self.first_slack_s - 0.6 * self.cue_s()).clamp(SLACKS_S[0], SLACKS_S[1] + 6.0 * self.jitter_s)
     }
 
     /// The deviation that her own queue adds. A plan that reckons with it must still find a circuit as tight as this one.
@@ -78,9 +92,9 @@ impl Path {
         self.first_rate().min(SLOW_LINK)
     }
 
-    /// How far a train may run ahead of the rate.
+    /// How far a train may run ahead of the rate. A short one shows nothing through jitter, and pieces can afford a long one.
     pub fn lead_s(&self) -> f64 {
-        self.room_s() / 2.0
+        (self.room_s() / 2.0).max(3.0 * self.jitter_s * f64::from(self.has_pieces))
     }
 
     /// The shortest queue that is worth a cut. It grows to about four times this before the cut has worked.
@@ -90,7 +104,7 @@ impl Path {
 
     /// The least time over which a look's cells leave.
     pub fn look_s(&self) -> f64 {
-        (self.rtt_s / 8.0).max(self.lead_s() + 4.0 * self.jitter_s)
+        (self.rtt_s / 8.0).max(self.room_s() / 2.0 + 4.0 * self.jitter_s)
     }
 
     /// Under `echo` each round trip costs more packets, so there are fewer.

@@ -8,6 +8,8 @@ const SPOILED_SHARE: f64 = 0.01;
 /// The same for jitter. It delays neighbouring cells together, so round trips of fewer cells than the second would only
 /// stop circuits sooner.
 const LATE_SHARE: (f64, u32) = (0.1, 8);
+/// What a piece's envelope, key and claim take.
+const PIECE_OVERHEAD_CELLS: f64 = 0.14;
 const MOST_CELLS: u32 = 32;
 /// The loss is an average over about this many cells.
 const CELLS_REMEMBERED: f64 = 8_000.0;
@@ -17,12 +19,14 @@ pub struct Size {
     cells: f64,
     lost: f64,
     late: f64,
+    /// Whether her bulk is an upload's pieces, whose spoiling costs only their bytes.
+    pub are_pieces: bool,
 }
 
 impl Default for Size {
     /// Until a link has shown otherwise, it is taken for ordinary Wi-Fi.
     fn default() -> Self {
-        Self { cells: 150.0, lost: 0.5, late: 0.0 }
+        Self { cells: 150.0, lost: 0.5, late: 0.0, are_pieces: false }
     }
 }
 
@@ -34,13 +38,22 @@ impl Size {
         self.late *= kept;
     }
 
+    pub fn afresh(self) -> Self {
+        Self { are_pieces: self.are_pieces, ..Self::default() }
+    }
+
     /// Takes word that jitter made a round trip late.
     pub fn was_late(&mut self) {
         self.late += 1.0;
     }
 
-    /// A power of two, so that it seldom changes. One more cell goes the other way.
+    /// One more cell goes the other way.
     pub fn cells(&self) -> u32 {
+        if self.are_pieces {
+            // What loss spoils then equals what heads and receipts take, which makes their sum least.
+            let best = (PIECE_OVERHEAD_CELLS * self.cells / self.lost).sqrt();
+            return (best as u32).clamp(2, MOST_CELLS);
+        }
         let affordable = (SPOILED_SHARE * self.cells / self.lost - 1.0) as u32;
         let affordable = affordable.min(((LATE_SHARE.0 * self.cells / self.late) as u32).max(LATE_SHARE.1));
         // Single cells take a third more packets, and twice the receipts.

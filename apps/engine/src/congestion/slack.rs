@@ -1,5 +1,8 @@
 //! How much time a circuit has to spare, and how much her own connection makes that vary.
 
+use std::time::Duration;
+
+use alibi_base::Stamp;
 use alibi_proof::{LegLimits, Timings};
 use alibi_prover::Course;
 
@@ -28,23 +31,42 @@ const ALIKE: (f32, f32) = (2.0, 0.7);
 const MEAN_TIMES: u32 = 8;
 const JITTER_STEPS: u32 = 32;
 const TELLING_STEPS: u32 = 4;
+/// A radio delays neighbouring cells alike, so the steps between closer ones would hide its jitter.
+const STEPS_APART: Duration = Duration::from_millis(20);
 
 /// A running mean of a circuit's slack, and her *jitter*: the mean step from one time to the next, of the stage that has
 /// her last mile in it. The slack itself would hide that while another stage is tighter.
 #[derive(Debug, Clone, Copy)]
 pub struct Slack {
     mean_us: f32,
+    best_us: f32,
     times: u32,
     /// The mean of her last circuit, if that was mostly in time.
     earlier_us: Option<f32>,
     jitter_us: f32,
     steps: u32,
     own_part_us: Option<u32>,
+    /// The mean of what the first stage has to spare.
+    first_us: Option<f32>,
+    /// When a piece last gave a step, and whether the latest is too close to that to give one.
+    stepped: Stamp,
+    is_close: bool,
 }
 
 impl Default for Slack {
     fn default() -> Self {
-        Self { mean_us: 0.0, times: 0, earlier_us: None, jitter_us: FIRST_JITTER_US, steps: 0, own_part_us: None }
+        Self {
+            mean_us: 0.0,
+            best_us: 0.0,
+            times: 0,
+            earlier_us: None,
+            jitter_us: FIRST_JITTER_US,
+            steps: 0,
+            own_part_us: None,
+            first_us: None,
+            stepped: Stamp::default(),
+            is_close: false,
+        }
     }
 }
 
@@ -52,12 +74,32 @@ impl Slack {
     /// An estimate for the next circuit, which shares her last mile.
     pub fn inherit(&self) -> Self {
         let earlier_us = Some(self.mean_us).filter(|&mean_us| mean_us > 0.0);
-        Self { mean_us: 0.0, times: 0, earlier_us, own_part_us: None, ..*self }
+        Self { mean_us: 0.0, best_us: 0.0, times: 0, earlier_us, own_part_us: None, first_us: None, ..*self }
     }
 
     /// Learns her jitter from a probe or round trip, and returns what that had to spare. `None` if it was impossibly fast.
     pub fn measure(&mut self, course: &Course, timings: &Timings) -> Option<i32> {
-        slack_us(course, timings).inspect(|&slack_us| self.step_to(timings.stages[0], slack_us))
+        let slack_us = slack_us(course, timings)?;
+        if !std::mem::take(&mut self.is_close) {
+            self.step_to(timings.stages[0], slack_us);
+        }
+        if !self.is_surprise(slack_us) {
+            let first_us = first_slack_us(course, timings).unwrap_or(slack_us) as f32;
+            self.first_us =
+                Some(self.first_us.map_or(first_us, |mean_us| mean_us + (first_us - mean_us) / JITTER_STEPS as f32));
+        }
+        Some(slack_us)
+    }
+
+    /// Takes word that the next times to be measured are a piece's.
+    pub fn expect_piece(&mut self, now: Stamp) {
+        self.is_close = now < self.stepped + STEPS_APART;
+        self.stepped = if self.is_close { self.stepped } else { now };
+    }
+
+    /// What its first stage usually has to spare.
+    pub fn first_us(&self) -> u32 {
+        self.first_us.unwrap_or(0.0) as u32
     }
 
     fn step_to(&mut self, own_part_us: u32, slack_us: i32) {
@@ -76,6 +118,7 @@ impl Slack {
         let most_us = if self.times > 0 { self.reach_us() } else { f32::MAX };
         self.times = self.times.saturating_add(1);
         self.mean_us += (slack_us as f32 - self.mean_us).clamp(-most_us, most_us) / self.times.min(MEAN_TIMES) as f32;
+        self.best_us = self.best_us.max(self.mean_us);
     }
 
     /// The standard deviation of her link's RTT, once there are times enough to tell it.
@@ -86,6 +129,11 @@ impl Slack {
     /// What the circuit usually has to spare, if anything.
     pub fn mean_us(&self) -> u32 {
         self.mean_us as u32
+    }
+
+    /// The same at its best, before any queue of her own.
+    pub fn best_us(&self) -> u32 {
+        self.best_us as u32
     }
 
     pub fn jitter_us(&self) -> f32 {
@@ -125,6 +173,14 @@ pub fn slack_us(course: &Course, timings: &Timings) -> Option<i32> {
         terms.tightest(timings).map_or(ENDLESS_US, |(_, us)| us.clamp((-ENDLESS_US).into(), ENDLESS_US.into()) as i32);
     let twice = terms.leg_limits().map_or(ENDLESS_US, |ways| ways.iter().map(by_way).max().unwrap_or(-ENDLESS_US));
     terms.too_fast(timings).is_none().then_some(if course.is_anyway() { ENDLESS_US } else { once.min(twice) })
+}
+
+/// The same for the first stage alone, unless never-twice limits that too.
+fn first_slack_us(course: &Course, timings: &Timings) -> Option<i32> {
+    let first = Timings::summed(&timings.stages[..1]);
+    let (_, spare_us) =
+        course.terms().tightest(&first).filter(|_| course.terms().leg_limits().is_none() && !course.is_anyway())?;
+    Some(spare_us.clamp((-ENDLESS_US).into(), ENDLESS_US.into()) as i32)
 }
 
 #[cfg(test)]

@@ -43,7 +43,9 @@ impl Core {
 
     fn wants_circuit(&self, turn: &mut Turn) -> bool {
         let under_way = !matches!(self.progress.activity, Activity::Free);
-        let sent = self.session.as_ref().map_or(0, Session::sent);
+        // An upload soon needs its standby, for rests and for a roomier circuit.
+        let sent =
+            self.session.as_ref().map_or(0, Session::sent) * if self.traffic.pace.holds_pieces() { 10 } else { 1 };
         let is_affordable = !self.traffic.door.is_limited(turn.now)
             && self.progress.chooser.as_ref().is_some_and(|chooser| chooser.affords_standby(turn.now));
         (self.phase == Phase::Open || !self.offers.waiting.is_empty())

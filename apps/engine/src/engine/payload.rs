@@ -13,6 +13,7 @@ use super::rhythm::Overlap;
 use super::state::{Core, Phase, Status};
 use crate::attempt::{Attempt, Flight, PATIENCE};
 use crate::congestion::backlog;
+use crate::congestion::pacer::Ticket;
 use crate::routing::circuit::{Circuit, Role};
 use crate::turn::{Action, DriverState, Turn};
 use crate::{Event, Offer, Refusal};
@@ -144,7 +145,7 @@ impl Core {
     }
 
     /// The prover's word that payload may leave on a circuit that is fit.
-    fn clearance(&self, circuit: &Circuit, now: Stamp) -> Option<Clearance> {
+    pub(super) fn clearance(&self, circuit: &Circuit, now: Stamp) -> Option<Clearance> {
         let proving = circuit.proving.as_ref().filter(|_| circuit.health.is_fit())?;
         let (course, wire) = (&proving.course, &circuit.wire);
         let owed = proving.flights.values().filter_map(|flight| Some(&flight.left.as_ref()?.owed));
@@ -159,8 +160,10 @@ impl Core {
             let circuit = &self.circuits[id];
             let flights = circuit.proving.iter().flat_map(|proving| &proving.flights);
             let mut unsent = Vec::from_iter(flights.filter(|(_, flight)| flight.left.is_none()));
-            if !unsent.is_empty() && circuit.role == Role::Active && self.clearance(circuit, now).is_some() {
-                unsent.retain(|(_, it)| !self.offers.is_wanted(&it.attempt, &self.streams));
+            let is_in_use =
+                |flight: &Flight| circuit.role == if flight.ticket.is_second { Role::Standby } else { Role::Active };
+            if !unsent.is_empty() && self.clearance(circuit, now).is_some() {
+                unsent.retain(|(_, it)| !is_in_use(it) || !self.offers.is_wanted(&it.attempt, &self.streams));
             }
             for trip in BTreeSet::from_iter(unsent.into_iter().map(|(trip, _)| *trip)) {
                 self.circuits[id].take_back(trip).into_iter().for_each(|attempt| self.offers.wait_again(attempt));
@@ -216,10 +219,18 @@ impl Core {
             Some(path) => self.traffic.pace.follow(path),
             None => self.offers.backlog.hold(),
         }
+        let second =
+            (ready.is_ok() && self.traffic.pace.wants_second()).then(|| self.second_circuit(turn.now)).flatten();
+        self.traffic.pace.lane(true).zip(second).into_iter().for_each(|(pace, (_, path))| pace.follow(path));
         let blocked = matches!(self.status, Status::Blocked { .. });
         while let Some(attempt) = self.offers.waiting.pop_front() {
             let (attempt, cause) = match &ready {
-                Ok(id) => match self.send(*id, attempt, turn) {
+                Ok(id) => match self.send(*id, attempt, turn).and_then(|refused| match (refused, second) {
+                    ((attempt, Refusal::Congested), Some((second, _))) if attempt.offer.is_piece => {
+                        self.send(second, attempt, turn)
+                    }
+                    (refused, _) => Some(refused),
+                }) {
                     None => {
                         self.offers.backlog.left();
                         continue;
@@ -289,7 +300,8 @@ impl Core {
         let with_others = proving.choice.is_crowded() || circuit.built < attempt.since;
         let gap = backlog::gap(proving.cells_per_s, with_others, &attempt, &self.offers.waiting, turn.now);
         let paced = proving.paced_cells(&attempt);
-        if !self.traffic.pace.allows(paced, &mut circuit.wire, turn)
+        let is_second = circuit.role == Role::Standby;
+        if !self.traffic.pace.lane(is_second).is_some_and(|pace| pace.allows(paced, &mut circuit.wire, turn))
             || attempt.is_message() && !self.offers.backlog.may_send(gap, turn)
         {
             return Some((attempt, Refusal::Congested));
@@ -299,9 +311,10 @@ impl Core {
         let cells = proving.course.cells(&request);
         match proving.gate.send(&mut circuit.wire, clearance, request, attempt.offer.tag, turn.now) {
             Ok(trip) => {
-                let ticket = self.traffic.pace.take(paced.max(cells), attempt.is_bulk(), &mut circuit.wire, turn.now);
+                let pace = self.traffic.pace.lane(is_second).expect("it has just allowed this");
+                let ticket = Ticket { is_second, ..pace.take(paced.max(cells), &attempt, &mut circuit.wire, turn.now) };
                 if ticket.is_bulk && ticket.was_held {
-                    circuit.wire.keep_cueing(self.traffic.pace.cueing(&ticket, cells, turn.now));
+                    circuit.wire.keep_cueing(pace.cueing(&ticket, cells, turn.now));
                 }
                 proving.flights.insert(trip, Flight { attempt, cells, left: None, ticket }).and(None)
             }

@@ -11,6 +11,7 @@ use alibi_prover::Rest;
 use alibi_records::receipts::Link;
 
 use super::state::Core;
+use crate::congestion::path::Path;
 use crate::congestion::slack::slack_us;
 use crate::routing::chooser::Ending;
 use crate::routing::circuit::Role;
@@ -19,6 +20,9 @@ use crate::{Event, RestNews};
 
 /// A circuit is left once so many of one rest's probes were late or lost, in all or beyond those of one piece.
 const MOST_MISSES: u32 = 12;
+
+/// A circuit with this much to spare is not left for a roomier.
+const AMPLE_US: u32 = 15_000;
 
 /// The probes of one circuit's rest.
 pub struct Probing {
@@ -46,12 +50,38 @@ impl Core {
         let resting = Vec::from_iter(self.circuits.ids().into_iter().filter(|&id| is_held(id) && wanted(id).is_some()));
         self.rests.retain(|probing| resting.contains(&probing.link));
         resting.iter().for_each(|&id| self.probe_rest(id, turn));
-        if let Some([active, standby]) = self.circuits.active_and_standby()
-            && resting == [active.id()]
-            && standby.health.is_fit()
+        self.relieve(turn);
+    }
+
+    /// Has the standby take over from a circuit that rests, and from one with far less time to spare. If the first is
+    /// also unfit, the standby is probed before it does.
+    fn relieve(&mut self, turn: &mut Turn) {
+        let [Some(active), Some(standby)] = [Role::Active, Role::Standby].map(|role| self.circuits.with_role(role))
+        else {
+            return;
+        };
+        let [has_us, would_us] = [active, standby].map(|circuit| circuit.health.slack.best_us());
+        let (is_roomier, left) = (would_us > 2 * has_us && has_us < AMPLE_US, active.id());
+        if (is_roomier || active.health.is_fit() && self.counts.probes_wanted(&active.relays).is_some())
+            && self.clearance(standby, turn.now).is_some()
+            && let Some([active, standby]) = self.circuits.active_and_standby()
         {
             (active.role, standby.role) = (Role::Standby, Role::Active);
+            if is_roomier && !std::mem::replace(&mut self.traffic.pace.has_left_tight, true) {
+                self.circuits[left].finishes_requests = true;
+                self.leave(left, Ending::Closed, turn);
+            }
         }
+    }
+
+    /// The standby, if it can carry pieces beside the circuit in use and takes nothing from that one's relays.
+    pub(super) fn second_circuit(&self, now: Stamp) -> Option<(LinkId, Path)> {
+        let (active, standby) = (self.circuits.with_role(Role::Active)?, self.circuits.with_role(Role::Standby)?);
+        let (first, second) = (active.proving.as_ref()?, standby.proving.as_ref()?);
+        let mut shared = second.hops.iter().filter(|hop| active.relays.contains(&hop.key));
+        let is_apart = shared.all(|hop| hop.capacity >= first.cells_per_s.saturating_add(second.cells_per_s));
+        (is_apart && active.endpoint == standby.endpoint && standby.link() == Link::Udp).then_some(())?;
+        self.clearance(standby, now).and(standby.path()).map(|path| (standby.id(), path))
     }
 
     fn begin_rest(&mut self, id: LinkId, turn: &mut Turn) {
@@ -67,6 +97,7 @@ impl Core {
         if rest != Some(Rest::AfterService) {
             self.pause.circuit_failed(turn);
         }
+        self.traffic.pace.rested();
         self.heed_counts(turn);
         for id in ids {
             self.rests.retain(|probing| probing.link != id);

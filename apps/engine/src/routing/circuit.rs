@@ -346,12 +346,14 @@ impl Circuit {
             rtt_s: seconds(proving.least_rtt_us) + 2.0 * self.wire.cue_time().as_secs_f64(),
             nearest_s: seconds(proving.choice.pings_us[0].unwrap_or(proving.last?.stages[0])),
             slack_s: seconds(slack.mean_us()),
+            first_slack_s: seconds(slack.first_us()),
             jitter_s: seconds(slack.jitter_us() as u32),
             capacity: proving.cells_per_s,
             cells_per_s: proving.cells_per_s - echoes.min(proving.cells_per_s / 3 * 2),
             cell_bytes: proving.course.chunk_bytes() as u32,
             is_tcp: self.link() == Link::Tcp,
             is_echoed,
+            has_pieces: false,
         })
     }
 

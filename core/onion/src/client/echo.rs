@@ -49,18 +49,14 @@ struct Cue {
 pub struct Cueing {
     /// How old a cue may be.
     pub oldest: Duration,
+    /// The time between questions that ride on request cells, and the longest between any.
+    pub riding: Duration,
+    pub interval: Duration,
     /// About how far apart request cells leave.
     pub every: Duration,
     /// The cells that each request cell counts for in the pace, which are several where it fetches a long reply.
     pub weight: u32,
     pub until: Stamp,
-}
-
-impl Cueing {
-    /// The longest time between questions. The rest of a cue's life is for jitter.
-    fn interval(&self) -> Duration {
-        self.oldest * 3 / 4
-    }
 }
 
 pub struct Echo {
@@ -124,7 +120,7 @@ impl Echo {
 
     pub fn keep_cueing(&mut self, cueing: Cueing) {
         self.bulk = Some(cueing);
-        self.cueing = self.bulk.filter(|it| it.every < it.interval());
+        self.cueing = self.bulk.filter(|it| it.every < it.interval);
     }
 
     pub fn defer_answers(&mut self, wait: Duration) {
@@ -156,7 +152,7 @@ impl Echo {
     /// That one comes with the time for which its question may go unanswered.
     pub fn follow(&mut self, now: Stamp, gap: Duration, reply_cells: usize, last: Option<Duration>) {
         let by = match self.cueing {
-            Some(cueing) => self.asked + cueing.interval(),
+            Some(cueing) => self.asked + cueing.interval,
             None if last.is_some() || gap >= self.wait => Stamp::default(),
             None => now + self.wait,
         };
@@ -263,9 +259,15 @@ impl Echo {
         if needed.is_none() {
             (self.due, self.answer_by) = (None, None);
         }
-        let is_cue_due = self.cueing.is_some_and(|it| self.asked + it.interval() <= now + it.every * u32::from(rides));
+        let is_cue_due = self.cueing.is_some_and(|it| {
+            if rides { self.asked + it.riding <= now + it.every } else { self.asked + it.interval <= now }
+        });
         if cells == 0 && !is_cue_due && self.due.is_none_or(|due| due > now) {
             return None;
+        }
+        // Where questions are meant to ride, the pace has left no room for one that does not.
+        if !rides && self.cueing.is_some_and(|it| it.riding < it.interval) {
+            pacer.owe(now, pacer.gap);
         }
         let number = self.next_number;
         let wants_answer = rides
@@ -306,7 +308,7 @@ impl Echo {
     pub fn deadline(&self, pacer: &Pacer, unsent: usize, lateness: Duration) -> Option<Stamp> {
         let cued = self.cue.as_ref().filter(|cue| cue.cells > 0).map(|_| Stamp::default());
         let is_paced = if self.cueing.is_some() { unsent > 0 && self.cue.is_some() } else { unsent > self.ordered };
-        let cueing = self.cueing.map(|cueing| self.asked + cueing.interval());
+        let cueing = self.cueing.map(|cueing| self.asked + cueing.interval);
         [cued, is_paced.then(|| pacer.ready_at()), cueing, self.due, self.overdue_at(lateness)]
             .into_iter()
             .flatten()

@@ -12,10 +12,12 @@ use rand::Rng;
 use super::sim::{CLIENT, ENDPOINT, LANDMARK, LONG_HAUL, RELAYS, Sim, landmark, place};
 use super::{RTT, TIMINGS, ask_twice};
 use crate::turn::time as time_of;
-use crate::{Event, Flow};
+use crate::{Event, Flow, RestNews};
 
 /// The share of a link that TCP's payload can have.
 const TCP_SHARE: f64 = 1448.0 / 1500.0;
+/// What the first stage has to spare in Madrid, with no last mile.
+const MADRID_SLACK_MS: f64 = 46.0;
 
 #[derive(Debug, Clone, Copy)]
 struct Case {
@@ -30,6 +32,8 @@ struct Case {
     bursts_per_s: f64,
     timing: Timing,
     is_down: bool,
+    /// Whether an upload is in keyed pieces, as a file is and a connection is not.
+    are_pieces: bool,
     seed: u64,
 }
 
@@ -40,6 +44,7 @@ struct Outcome {
     unproved_bytes: usize,
     longest_rtt: Duration,
     proved_messages: Vec<u64>,
+    rests: u32,
 }
 
 struct Bulk {
@@ -68,18 +73,24 @@ fn link(mbit: f64) -> Case {
         bursts_per_s: 0.0,
         timing: Timing::Own,
         is_down: false,
+        are_pieces: false,
         seed: 1,
     }
 }
 
 impl Bulk {
     fn open(case: Case) -> Self {
+        Self::open_with(case, 100_000)
+    }
+
+    /// Each relay claims this capacity.
+    fn open_with(case: Case, capacity: u32) -> Self {
         let begin = || {
             let mut sim = Sim::new(case.seed, |profile| {
                 (profile.timing, profile.max_unproved) = (case.timing, None);
                 profile.policy = Policy::new([case.never.parse().unwrap()], false);
             });
-            sim.bureau.listed.iter_mut().chain(&mut sim.bureau.planned).for_each(|node| node.capacity = 100_000);
+            sim.bureau.listed.iter_mut().chain(&mut sim.bureau.planned).for_each(|node| node.capacity = capacity);
             sim.bureau.routes.retain(|route| !route.contains(&(LANDMARK as u8)));
             (sim.bureau.answers_streams, sim.bureau.fills_replies) = (true, true);
             sim
@@ -99,9 +110,11 @@ impl Bulk {
     fn by_landmarks(case: Case, last_mile: Duration) -> Self {
         const MADRID: &str = "40.42,-3.70";
         let mut sim = Sim::new(case.seed, |profile| {
+            profile.item = Some(alibi_records::receipts::ItemTag([1; 16]));
             (profile.timing, profile.max_unproved, profile.hint) = (case.timing, None, Some(place(MADRID).into()));
         });
         for nodes in [&mut sim.bureau.listed, &mut sim.bureau.planned] {
+            nodes.iter_mut().for_each(|node| node.capacity = 100_000);
             nodes[1..RELAYS].iter_mut().step_by(3).for_each(|middle| middle.kind = landmark(MADRID));
         }
         (sim.bureau.answers_streams, sim.bureau.fills_replies) = (true, true);
@@ -114,6 +127,12 @@ impl Bulk {
         Self::start(sim, case, rtt)
     }
 
+    /// The same, with a last mile that leaves the case's slack, before any jitter.
+    fn by_landmarks_with(case: Case) -> Self {
+        let cells_ms = 2.0 * 1228.0 * 8e-3 / case.limits.mbit.unwrap();
+        Self::by_landmarks(case, Duration::from_secs_f64((MADRID_SLACK_MS - case.slack_ms - cells_ms).max(0.0) / 1e3))
+    }
+
     fn start(mut sim: Sim, case: Case, rtt: Duration) -> Self {
         sim.bottleneck = Some(Bottleneck::new(case.limits, case.seed));
         sim.in_order = case.keeps_order.then(Default::default);
@@ -122,7 +141,7 @@ impl Bulk {
         while !sim.events.iter().any(|(_, event)| matches!(event, Event::Replied { .. } | Event::Refused { .. })) {
             sim.run(RTT);
         }
-        sim.last_mile.0 = case.loss;
+        (sim.last_mile.0, sim.offers_pieces) = (case.loss, case.are_pieces);
         Self {
             sim,
             case,
@@ -167,6 +186,7 @@ impl Bulk {
                         outcome.unproved_bytes += bytes * usize::from(!verdict.is_proved());
                     }
                     Event::Refused { tag, .. } => self.cells -= self.flying.remove(&tag).unwrap_or_default().0,
+                    Event::Rest { news: RestNews::Began, .. } => outcome.rests += 1,
                     Event::Ready(outlook) => _ = self.circuits.insert(outlook.relays),
                     _ => {}
                 }
@@ -322,6 +342,26 @@ fn jitter_that_nearly_fills_the_slack_spoils_a_small_share_of_a_file() {
     }
 }
 
+fn takes_two_circuits(timing: Timing) -> bool {
+    let [one, two] = [false, true].map(|are_pieces| {
+        let mut bulk = Bulk::open_with(Case { timing, are_pieces, never: "SG", slack_ms: 50.0, ..link(60.0) }, 2_000);
+        bulk.run(Duration::from_secs(4));
+        bulk.run(Duration::from_secs(4))
+    });
+    two.bytes > one.bytes * 8 / 5 && two.unproved_bytes == 0
+}
+
+#[test]
+fn pieces_take_two_circuits_where_one_relay_is_the_limit() {
+    assert!(takes_two_circuits(Timing::Own));
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_under_echo_a_second_circuit_soon_fills_too() {
+    assert!(takes_two_circuits(Timing::Echo), "a known issue");
+}
+
 /// Sends through a middle relay that claims far more than it can send, and checks the queue from `from_s` on.
 fn through_an_over_claiming_relay(from_s: u64) {
     for (capacity, slack_ms) in [(2_500.0, 12.0), (2_500.0, 40.0), (6_000.0, 12.0), (6_000.0, 40.0), (12_000.0, 100.0)]
@@ -467,6 +507,48 @@ fn table() {
     }
 }
 
+/// Uploads with their start: the Proved share of the most that TCP could have, the share Unproved, rests and circuits.
+///
+/// `cargo test -p alibi-engine --lib links::field -- --ignored --nocapture`
+#[test]
+#[ignore = "it is a benchmark"]
+fn field() {
+    let radio = |mbit, jitter_ms, loss, stalls_per_s| {
+        Case { jitter_ms, loss, keeps_order: true, ..link(mbit) }.within(|it| it.stalls_per_s = stalls_per_s)
+    };
+    let rows = [
+        ("4g-tight", radio(15.0, 4.0, 0.01, 0.5), 13.0, 30),
+        ("4g", radio(15.0, 4.0, 0.01, 0.5), 24.0, 30),
+        ("4g-ample", radio(15.0, 4.0, 0.01, 0.5), 35.0, 30),
+        ("wifi-tight", radio(50.0, 1.0, 0.001, 0.1), 8.0, 15),
+        ("wifi", radio(50.0, 1.0, 0.001, 0.1), 20.0, 15),
+        ("lossy", radio(50.0, 0.05, 0.005, 0.0), 38.0, 6),
+        ("bursts", Case { bursts_per_s: 15.0, ..radio(50.0, 0.05, 0.005, 0.0) }, 11.0, 6),
+        ("slow", radio(0.5, 0.05, 0.0, 0.0), 38.0, 40),
+        ("dsl", radio(2.0, 0.05, 0.0, 0.0), 20.0, 20),
+        ("fast", radio(200.0, 0.05, 0.0, 0.0), 20.0, 4),
+    ];
+    for (name, case, slack_ms, seconds) in rows {
+        for timing in TIMINGS {
+            let seeds = 20..23;
+            let run = |seed| {
+                let mut bulk = Bulk::by_landmarks_with(Case { timing, seed, slack_ms, are_pieces: true, ..case });
+                bulk.sim.downlink_times = 3;
+                let it = bulk.run(Duration::from_secs(seconds));
+                let proved = (it.sent_bytes - it.unproved_bytes) as f64 * 8e-6 / seconds as f64;
+                let (share, unproved) =
+                    (proved / (TCP_SHARE * case.limits.mbit.unwrap()), it.unproved_bytes as f64 / it.sent_bytes as f64);
+                format!("{:3.0}% {:4.1}% {:3} {:2}", 100.0 * share, 100.0 * unproved, it.rests, bulk.circuits.len())
+            };
+            let runs = std::thread::scope(|scope| {
+                let threads = Vec::from_iter(seeds.map(|seed| scope.spawn(move || run(seed))));
+                Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
+            });
+            println!("{name:11} {:5}| {}", format!("{timing:?}"), runs.join(" | "));
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "goodput >= least_goodput")]
 fn known_issue_jitter_spoils_at_most_three_bytes_in_a_hundred() {
@@ -480,6 +562,18 @@ fn known_issue_jitter_spoils_at_most_three_bytes_in_a_hundred() {
 fn known_issue_frequent_stalls_spoil_at_most_seven_bytes_in_a_hundred() {
     for seed in 0..20 {
         Case { seed, ..link(20.0) }.within(|limits| limits.stalls_per_s = 1.0).gives(15, 0.6, 0.07);
+    }
+}
+
+#[test]
+fn a_files_pace_follows_a_link_that_narrows_and_widens() {
+    let mut bulk = under_way(Case { are_pieces: true, ..link(20.0) });
+    for mbit in [4.0, 40.0] {
+        bulk.case = link(mbit);
+        bulk.sim.bottleneck = Some(Bottleneck::new(bulk.case.limits, 1));
+        bulk.run(Duration::from_secs(6));
+        let (goodput, unproved) = bulk.measure(3);
+        assert!(goodput > 0.7 && unproved < 0.005, "{mbit}: {goodput} {unproved}");
     }
 }
 

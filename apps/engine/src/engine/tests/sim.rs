@@ -121,6 +121,8 @@ pub struct Sim {
     /// If her link keeps packets in order, as a radio does: when the latest will be through, down and up.
     pub in_order: Option<[Stamp; 2]>,
     pub bottleneck: Option<Bottleneck>,
+    /// About how many times as fast it is toward her.
+    pub downlink_times: usize,
     /// What relays can really send, whatever they claim.
     pub narrow_relays: BTreeMap<usize, Bottleneck>,
     /// Added to payload cells only, as by someone who can tell them from probes.
@@ -240,6 +242,7 @@ impl Sim {
             last_mile: Default::default(),
             in_order: None,
             bottleneck: None,
+            downlink_times: 1,
             narrow_relays: BTreeMap::new(),
             diversion: Duration::ZERO,
             diversion_back: Duration::ZERO,
@@ -494,7 +497,8 @@ impl Sim {
             let delay = delay + if tag != 0 && to == CLIENT { self.diversion_back } else { Duration::ZERO };
             let direction = if from == CLIENT { Direction::Up } else { Direction::Down };
             let narrow = self.bottleneck.as_mut().filter(|_| from == CLIENT || to == CLIENT);
-            let wait_ns = narrow.map_or(Some(0), |link| link.wait_ns(direction, bytes.len(), self.now.raw_ns));
+            let length = bytes.len() / if from == CLIENT { 1 } else { self.downlink_times };
+            let wait_ns = narrow.map_or(Some(0), |link| link.wait_ns(direction, length, self.now.raw_ns));
             let relay = self.narrow_relays.get_mut(&from);
             let relay_ns = relay.map_or(Some(0), |link| link.wait_ns(Direction::Up, bytes.len(), self.now.raw_ns));
             let Some((wait_ns, relay_ns)) = wait_ns.zip(relay_ns) else { continue };
