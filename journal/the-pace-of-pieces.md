@@ -55,4 +55,5 @@ Steering's other fault was that her own queue and cues raise the estimate of jit
 | Pieces of the square root of overhead over loss | Two cells at 0.5% loss spent 7% on heads, and five spend 3% and lose 3%. Four cells also rested a 4G circuit a half to a third as often as two, at the same rate. Counting lateness as loss brought them back to two. |
 | Jitter's steps are taken 20 ms apart | A radio delays neighbours alike, so at speed the estimate shrinks, and ordinary late pieces would pass for surprises. For downloads the same change failed two tests, so it is for pieces alone. Not measured by itself. |
 | A roomier standby takes over | With rests alone, the real upload over Wi-Fi stayed on its first circuit, which had 5 ms, and took 24 s. Stops had used to move it. |
-| A second pace on the standby | Two plain paces share her link as two TCP flows would. It starts at an eighth of the first's rate: from 45 cells a second, pieces of 32 cells made each round of its search take over a second. |
+| The standby takes over only at a rest | Taking over as soon as pieces were in doubt saves a cue's wait, and the controllers above were measured so. But a detour of everything then got 14 pieces where other round trips got 12. |
+| A second pace on the standby | Two plain paces share her link as two TCP flows would. It starts at an eighth of the first's rate: from 45 cells a second, pieces of 32 cells made each round of its search take over a second. Under `echo` it still added only 15% in seconds 4 to 8, against over 60% under `own`. That was not traced. |
