@@ -13,7 +13,11 @@ pub use hex::encode as to_hex;
 pub struct Malformed;
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("our types encode infallibly")
+    // Most values are short, and a vector that grew to hold one would be moved several times.
+    match postcard::to_slice(value, &mut [0; 1_280]) {
+        Ok(bytes) => bytes.to_vec(),
+        Err(_) => postcard::to_stdvec(value).expect("our types encode infallibly"),
+    }
 }
 
 /// Appends a value's encoding.

@@ -382,18 +382,28 @@ impl Driver {
         now
     }
 
-    fn turn(&mut self, client: ClientId) {
-        if self.seats[client.0 as usize].core.has_round_trips() {
+    fn advance(&mut self, client: ClientId) -> Stamp {
+        if self.seats[client.0 as usize].core.has_unsent() {
             self.look_at_store();
         }
-        let now = self.note_stall();
-        let (transport, is_alone) = (&mut self.transport, self.seats.len() == 1);
-        let Seat { core, source, stirred, will, .. } = &mut self.seats[client.0 as usize];
+        let (now, nat64) = (self.note_stall(), &mut self.transport.nat64);
+        let Seat { core, source, stirred, .. } = &mut self.seats[client.0 as usize];
         *stirred = false;
-        let local = source.given();
-        core.see_address(source.look(now, &mut transport.nat64, core.is_cut_off()));
-        core.see_nat64(transport.nat64.prefix.is_some());
+        core.see_address(source.look(now, nat64, core.is_cut_off()));
+        core.see_nat64(nat64.prefix.is_some());
         core.advance(now, &mut self.shared);
+        now
+    }
+
+    fn turn(&mut self, client: ClientId) {
+        let mut now = self.advance(client);
+        // A retry or a resend may come of any turn, and must not leave unless the store was looked at first.
+        if self.looked.is_none() && self.seats[client.0 as usize].core.has_unsent() {
+            now = self.advance(client);
+        }
+        let (transport, is_alone) = (&mut self.transport, self.seats.len() == 1);
+        let Seat { core, source, will, .. } = &mut self.seats[client.0 as usize];
+        let local = source.given();
         will.iter_mut().for_each(|will| will.revise(core));
         // The port may be serving another client.
         self.shared.wirings.retain(|wiring| is_alone || !matches!(wiring, Wiring::NewPort));

@@ -8,6 +8,7 @@ mod bureaus;
 mod calls;
 mod claims;
 mod control;
+mod cruising;
 mod events;
 mod forecast;
 mod leasing;

@@ -14,6 +14,7 @@ use alibi_records::word::KeyStart;
 use serde::de::DeserializeOwned;
 
 use super::calls::Calls;
+use super::cruising::Cruise;
 use super::offers::Offers;
 use super::outbox::Outbox;
 use crate::attempt::PATIENCE;
@@ -46,6 +47,7 @@ pub struct Core {
     pub(super) phase: Phase,
     pub(super) rest: Rest,
     pub(super) wake: Stamp,
+    pub(super) cruise: Option<Cruise>,
     /// When it last gave back the room that it was not using.
     pub(super) tidied: Stamp,
 
@@ -149,6 +151,7 @@ impl Core {
             phase: Phase::Open,
             rest: Rest::At(now + REST_AFTER),
             wake: now,
+            cruise: None,
             tidied: now,
             leases: Leases::new(recall(kept, Slot::Snapshot).unwrap_or(0)),
             session: None,
@@ -196,8 +199,12 @@ impl Core {
         !self.has_round_trips() && self.outbox.is_empty() && !self.is_clearing()
     }
 
-    /// Whether a turn could send payload, so that what her home's other commands have written must be looked at first.
-    pub fn has_round_trips(&self) -> bool {
+    /// Whether an offer waits or a request has yet to leave, so that what her home's other commands have written must be looked at.
+    pub fn has_unsent(&self) -> bool {
+        !self.offers.waiting.is_empty() || self.circuits.iter().any(|it| it.has_flights() && it.wire.has_unsent())
+    }
+
+    pub(super) fn has_round_trips(&self) -> bool {
         !self.offers.waiting.is_empty() || self.circuits.have_flights()
     }
 

@@ -187,6 +187,10 @@ impl Flight {
         self.replied.is_some() && self.unpaired.is_empty()
     }
 
+    pub fn wants_resend(&self) -> bool {
+        self.ask == Some(Ask::Resend)
+    }
+
     pub fn has_query(&self) -> bool {
         self.ask == Some(Ask::Query)
     }

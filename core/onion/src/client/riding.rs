@@ -22,6 +22,11 @@ impl ClientCircuit {
         self.shared.echo.iter_mut().for_each(|echo| echo.defer_answers(wait));
     }
 
+    /// Whether any cell of a request, or a call for a resend, waits to leave.
+    pub fn has_unsent(&self) -> bool {
+        self.flights.iter().any(|flight| flight.unsent_cells() > 0 || flight.wants_resend())
+    }
+
     /// Whether its round trips lack only answers to questions, whose lateness is in no time.
     pub fn awaits_only_answers(&self) -> bool {
         !self.flights.is_empty() && self.flights.iter().all(Flight::lacks_only_answers)

@@ -44,6 +44,8 @@ struct Pending {
 struct Queue {
     changes: Changes,
     last_ticket: u64,
+    /// Whether the writer sleeps until there is a change.
+    is_awaited: bool,
     urgent: bool,
     closing: bool,
 }
@@ -75,7 +77,7 @@ impl Store {
         let mut queue = self.shared.queue.lock();
         queue.changes.insert((client, slot), value);
         queue.last_ticket += 1;
-        if urgent && !std::mem::replace(&mut queue.urgent, true) {
+        if std::mem::take(&mut queue.is_awaited) | (urgent && !std::mem::replace(&mut queue.urgent, true)) {
             self.shared.hurry.notify_one();
         }
         queue.last_ticket
@@ -116,6 +118,10 @@ impl Pending {
         let mut has_warned = false;
         loop {
             let mut queue = self.queue.lock();
+            while queue.changes.is_empty() && !queue.urgent && !queue.closing && self.writable.load(Ordering::Relaxed) {
+                queue.is_awaited = true;
+                self.hurry.wait(&mut queue);
+            }
             if !queue.urgent && !queue.closing {
                 self.hurry.wait_for(&mut queue, GATHER);
             }

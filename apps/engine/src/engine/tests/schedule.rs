@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use alibi_proof::Timing;
+use alibi_proof::{Policy, Timing};
 
 use super::history::Trip;
 use super::sim::{CLIENT, Sim};
-use super::{RTT, working, working_with};
+use super::{RTT, TIMINGS, working, working_with};
 use crate::Event;
 
 fn echoed(seed: u64, max_unproved: Option<u32>) -> Sim {
@@ -94,5 +94,35 @@ fn a_detour_stops_a_busy_senders_circuit_at_its_count() {
         assert!(on_it.iter().all(|trip| !trip.is_proved() && passed.is_none_or(|at| trip.sent.unwrap().at <= at)));
         let (counted_at, _) = sim.events[trips[&first].counted.unwrap()];
         assert!(counted_at <= trips[&first].replied.unwrap() + RTT, "its verdict waited");
+    }
+}
+
+#[test]
+fn most_turns_of_a_busy_sender_are_short_and_each_bar_to_payload_holds_in_the_next() {
+    let bars: [fn(&mut Sim); 4] = [
+        |sim| sim.core.snapshot_used(sim.bureau.snapshot + 1),
+        |sim| sim.core.hush(),
+        |sim| sim.disk_works = false,
+        |sim| sim.core.set_policy(Policy::new(["FR".parse().unwrap()], false), sim.now, &mut sim.shared),
+    ];
+    for (timing, (number, bar)) in TIMINGS.into_iter().flat_map(|it| bars.iter().enumerate().map(move |bar| (it, bar)))
+    {
+        let mut sim = working_with(10, |profile| profile.timing = timing);
+        let mut short = 0;
+        for _ in 0..100 {
+            let before = sim.core.cruise;
+            sim.offer();
+            sim.run(Duration::from_millis(130));
+            short += u32::from(before.is_some() && before == sim.core.cruise);
+        }
+        assert!(short > 70 && sim.core.cruise.is_some(), "{short} under {timing:?}");
+        // Under `echo` this one waits for its cue.
+        sim.offer();
+        sim.run(Duration::from_millis(1));
+        let left = sim.payload_cells.len();
+        bar(&mut sim);
+        sim.offer();
+        sim.run_s(1);
+        assert_eq!(sim.payload_cells.len(), left, "bar {number} under {timing:?}");
     }
 }
