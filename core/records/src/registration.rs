@@ -27,7 +27,7 @@ const ENDORSE_PURPOSE: &str = "alibi relay endorsement 1";
 
 const FIRST_RETRY: Duration = Duration::from_millis(300);
 /// How often an anchor looks at its confirmation, and how soon after a standing it may ask again.
-const HOLD_POLL: Duration = Duration::from_millis(100);
+const HOLD_POLL: Duration = Duration::from_secs(1);
 const ANCHOR_RETRY: Duration = Duration::from_secs(2);
 const LONGEST_RETRY: Duration = Duration::from_secs(5);
 /// A node that nobody has challenged for this long may have been dropped, and registers again.
@@ -446,7 +446,9 @@ impl Registrar {
     pub fn challenged(&mut self, now: Stamp) {
         let listed_volunteer = self.confirmation.is_none() && self.standing.is_some_and(Standing::is_listed);
         if let Some(settled) = self.settled.filter(|_| listed_volunteer) {
-            self.due = (now + NEGLECT).min(settled + self.refresh).max(self.due);
+            // Relays that started together, or that a restore brought back together, must not stay in step.
+            let refresh = self.refresh.mul_f32(0.75 + f32::from(self.nonce as u8) / 512.0);
+            self.due = (now + NEGLECT).min(settled + refresh).max(self.due);
         }
     }
 }
@@ -532,7 +534,8 @@ mod tests {
     fn a_new_volunteer_soon_offers_its_second_address_again() {
         let mut registrar = registrar();
         let waits = [(); 6].map(|()| next_after(&mut registrar, Standing::Volunteer));
-        assert!(waits[0] <= 30 && waits[1..] == [40, 80, 160, 300, 300], "{waits:?}");
+        let is_within = |(wait, mean): (&u64, u64)| (mean * 3 / 4..=mean * 5 / 4).contains(wait);
+        assert!(waits.iter().zip([24, 40, 80, 160, 300, 300]).all(is_within) && waits[4] != waits[5], "{waits:?}");
     }
 
     #[test]

@@ -15,8 +15,6 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 const QUIET: Duration = Duration::from_millis(200);
-/// From afar, a sound way is quiet for its RTT and about this long.
-const ACKNOWLEDGEMENT: Duration = Duration::from_millis(50);
 const HEAD_START: Duration = Duration::from_millis(200);
 const PING_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -50,7 +48,7 @@ impl Way {
         let heard = || node.heard_from(first);
         loop {
             let before = heard();
-            sleep(QUIET.max(node.rtt(first).unwrap_or_default() + ACKNOWLEDGEMENT)).await;
+            sleep(QUIET.max(node.acknowledges_within(first).unwrap_or_default())).await;
             if heard() != before {
                 continue;
             }

@@ -166,9 +166,9 @@ impl Node {
         self.0.dialler.current(peer).map_or(0, |link| link.heard())
     }
 
-    /// The RTT to a peer that is being called.
-    pub fn rtt(&self, peer: Peer) -> Option<Duration> {
-        self.0.dialler.current(peer).map(|link| link.connection.rtt())
+    /// How long a peer that is being called usually takes to acknowledge a packet, at the most.
+    pub fn acknowledges_within(&self, peer: Peer) -> Option<Duration> {
+        self.0.dialler.current(peer).map(|link| link.connection.rtt() + transport::ACKNOWLEDGE_WITHIN)
     }
 
     /// The packets of the present connection to each peer that is being called.

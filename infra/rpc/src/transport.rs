@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use alibi_base::{Hash, Identity};
 use aws_lc_rs::hmac;
-use quinn::{Endpoint, EndpointConfig, ServerConfig, TransportConfig};
+use quinn::{AckFrequencyConfig, Endpoint, EndpointConfig, ServerConfig, TransportConfig};
 use quinn_proto::RandomConnectionIdGenerator;
 
 use crate::timers::QuicRuntime;
@@ -16,6 +16,9 @@ use crate::timers::QuicRuntime;
 const SILENCE: Duration = Duration::from_secs(15);
 /// Sets how soon a lost first packet is resent. Guessing low only costs a duplicate.
 const INITIAL_RTT: Duration = Duration::from_millis(60);
+/// A lone acknowledgement wakes both ends. So it waits for the reply or the next call for an RTT, but 25 ms at least and
+/// this long at most.
+pub(crate) const ACKNOWLEDGE_WITHIN: Duration = Duration::from_millis(100);
 pub(crate) const CALLS_PER_CONNECTION: u32 = 1024;
 /// The bytes that one call may have on its way. Priorities end at the socket, so on a link with deep buffers this is
 /// also what a heartbeat can be stuck behind. It allows 140 MB/s at an RTT of 15 ms, and 7 MB/s at 300 ms.
@@ -31,10 +34,13 @@ const WAITING_HANDSHAKES: usize = 1024;
 const WAITING_HANDSHAKE_BYTES: u64 = 16 << 10;
 
 pub(crate) fn settings(is_caller: bool, calls: u32) -> Arc<TransportConfig> {
+    let mut acknowledgements = AckFrequencyConfig::default();
+    acknowledgements.max_ack_delay(Some(ACKNOWLEDGE_WITHIN)).reordering_threshold(1u32.into());
     let mut config = TransportConfig::default();
     config
         .max_idle_timeout(SILENCE.try_into().ok())
         .initial_rtt(INITIAL_RTT)
+        .ack_frequency_config(Some(acknowledgements))
         .congestion_controller_factory(Arc::new(crate::congestion::Factory))
         .max_concurrent_bidi_streams(calls.into())
         .max_concurrent_uni_streams(0u32.into())

@@ -108,13 +108,13 @@ impl Ailments {
 
     async fn watch_link(self: Arc<Self>, node: Node, backend: Arc<Backend>) {
         let mut losses = Losses::default();
+        let gauges = [("inbox_down", &self.inbox_down), ("lossy", &self.lossy), ("cut_off", &self.cut_off)]
+            .map(|(cause, has)| (metrics::gauge!("alibi_endpoint_ailing", "cause" => cause), has));
         loop {
             alibi_rpc::next_beat(LOOK_EVERY).await;
             losses.look(node.packets());
             note(&self.lossy, losses.exceed(LOSSY), "it loses packets");
-            for (cause, has) in [("inbox_down", &self.inbox_down), ("lossy", &self.lossy), ("cut_off", &self.cut_off)] {
-                metrics::gauge!("alibi_endpoint_ailing", "cause" => cause).set(u8::from(has.load(Relaxed)));
-            }
+            gauges.iter().for_each(|(gauge, has)| gauge.set(u8::from(has.load(Relaxed))));
             if losses.exceed(DOUBTFUL) && has_others(&backend) {
                 // Once its reporters have left, its own calls are too few to show whether it has mended.
                 for replica in backend.replicas.read().iter().map(DirectoryReplica::peer) {

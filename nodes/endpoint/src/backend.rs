@@ -60,18 +60,19 @@ impl Backend {
         gauge!("alibi_endpoint_carries_payload").set(u8::from(is_steady && self.confirmation.is_confirmed(now)));
     }
 
-    /// `None` if the client gets no answer, and must ask again.
+    /// `None` if the client gets no answer, and must ask again. Rare and large futures are boxed, or every question would
+    /// take their room.
     pub async fn answer(&self, question: Question) -> Option<Down> {
         Some(match question {
             Question::Contacts { client, vouched } => {
                 self.summary(None).await?.contacts(&client, &self.key, vouched)?
             }
             Question::Redeem { invitation, client } => {
-                Down::Redeemed { accepted: self.directory.redeem(invitation, client).await.ok()? }
+                Down::Redeemed { accepted: Box::pin(self.directory.redeem(invitation, client)).await.ok()? }
             }
             Question::Lease(request) => {
                 let patience = read_patience(&self.directory, clock::now());
-                match tokio::time::timeout(patience, self.directory.refresh()).await {
+                match tokio::time::timeout(patience, Box::pin(self.directory.refresh())).await {
                     Ok(Ok(())) => lease(&self.key, &self.circuit_key, &self.directory, &request, clock::now()),
                     _ => Down::NoLease { nonce: request.nonce },
                 }
@@ -81,17 +82,17 @@ impl Backend {
             }
             Question::TryLog(client) => {
                 let tried = async { tokio::join!(self.log.would_save(client), self.lacks_witnesses()) };
-                let (saved, lacks_witnesses) = self.ailments.watching(tried).await;
+                let (saved, lacks_witnesses) = self.ailments.watching(Box::pin(tried)).await;
                 Down::LogTried(saved.and(if lacks_witnesses { Err(NotSaved::Unwitnessed) } else { Ok(()) }))
             }
             Question::Inquiry { client, item, running } => {
-                Down::Findings(crate::newsroom::findings(self, client, item, running).await?.into())
+                Down::Findings(Box::pin(crate::newsroom::findings(self, client, item, running)).await?.into())
             }
             Question::TryInbox(service) => {
                 if let Some(listed) = self.inboxes.instead_of(&service) {
                     return Some(Down::NoSuchService { listed });
                 }
-                let is_down = self.inboxes.is_down(&service).await;
+                let is_down = Box::pin(self.inboxes.is_down(&service)).await;
                 is_down.then(|| self.ailments.doubt_inboxes());
                 Down::InboxTried { is_down }
             }

@@ -66,10 +66,6 @@ impl<Asker> Framed<Asker> {
         Ok(())
     }
 
-    pub fn awaits_replies(&self) -> bool {
-        !self.waiting.is_empty()
-    }
-
     /// What to wait for, beside a wake from the context of [`Self::write`].
     pub fn interest(&self) -> Option<PollFd<'_>> {
         let State::Connected(stream, _) = &self.state else { return None };

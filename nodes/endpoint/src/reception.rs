@@ -61,7 +61,14 @@ pub enum Errand {
 pub struct Waiting {
     circuit: Handle,
     due: Stamp,
-    _errand: Arc<()>,
+    errand: Arc<()>,
+}
+
+impl Waiting {
+    /// Whether its circuit has closed.
+    pub fn has_gone(&self) -> bool {
+        Arc::weak_count(&self.errand) == 0
+    }
 }
 
 /// One thread's circuits.
@@ -380,8 +387,8 @@ impl Reception {
                 self.tell(circuit, &answer, due(within));
                 None
             }
-            Answer::Later(question, within, _errand) => {
-                Some(Errand::Ask(question, Waiting { circuit, due: due(within), _errand }))
+            Answer::Later(question, within, errand) => {
+                Some(Errand::Ask(question, Waiting { circuit, due: due(within), errand }))
             }
             Answer::PassOn(feedback) => Some(Errand::Feedback(feedback)),
         }

@@ -1,7 +1,9 @@
 //! One thread's loop: its socket, its circuits, and the answers that come back for them.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -22,6 +24,7 @@ use alibi_records::receipts::{self, NotSaved, Run, RunId, Saved};
 use alibi_records::roster::Role;
 use alibi_stream::Bell;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use smallvec::SmallVec;
 use tokio::sync::{broadcast, mpsc};
 
 use crate::ailments::Ailments;
@@ -35,17 +38,20 @@ use crate::saves::{Asked, Saves};
 use crate::services::Services;
 use crate::{Asker, Errand, Question, Reception, Waiting};
 
-/// How long a thread other than the first sleeps on, once a whole tick has brought it nothing.
-const DOZE: Duration = Duration::from_secs(3);
-/// How often a worker looks at its registration, and at the latest for services' overdue replies.
+/// How often a worker that is awake anyway looks at its registration, its ailments and what is overdue.
 const TICK: Duration = Duration::from_millis(200);
+/// How much longer it sleeps before it wakes for that alone, if nothing has happened since the last time.
+const DOZE: Duration = Duration::from_secs(3);
+/// Each run that is under way makes a new one wait this much longer for others to share its call, up to the longest. So a
+/// lone run leaves at once, and a slow log or a crowd's repeats bring fuller calls and not more of them.
+const CROWDING: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
 /// Enough for an election in the directory.
 const LOOK_UP_TIME: Duration = Duration::from_secs(3);
 
 /// What an errand came back with. The circuits bound how many are under way.
 enum Done {
     Reply(Asker, Reply),
-    Control(Waiting, Option<Down>),
+    Control(Option<Down>, Waiting),
     LookUp(PublicKey, Result<Enrolment, Dismissal>),
     Directory { updates: broadcast::Receiver<Update>, roster_changed: bool },
 }
@@ -56,7 +62,7 @@ struct Worker {
     backend: Arc<Backend>,
     ailments: Arc<Ailments>,
     services: Rc<Services>,
-    framed: BTreeMap<String, Framed<Asker>>,
+    framed: Vec<(String, Framed<Asker>)>,
     circuits: Reception,
     arrivals: Arrivals,
     porch: Porch,
@@ -64,6 +70,8 @@ struct Worker {
     has_set_up: bool,
     /// The longest that a datagram has lain in the socket since the last tick.
     longest_wait: Option<Duration>,
+    next_tick: Stamp,
+    tick_leeway: Duration,
     outbox: Outbox,
     errands: Errands<Done>,
     saves: Saves<Waiting>,
@@ -84,15 +92,15 @@ pub fn run(
     lane: &Lane,
     services: &BTreeMap<String, Service>,
 ) -> io::Result<()> {
+    rustix::thread::set_name(c"circuits")?;
     let (socket, thread) = (lane.socket(), lane.index());
-    let is_first = thread == 0;
     let framed = services.iter().filter(|(_, service)| service.protocol == Protocol::Framed);
     let ((bells, rung), (back, outcomes)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let mut worker = Worker {
         services: Rc::new(Services::new(services, backend.streams.clone(), backend.stored.clone())),
         framed: framed.map(|(name, service)| (name.clone(), Framed::new(service.address.clone()))).collect(),
         circuits: Reception::new(backend.key, keys, backend.directory.admissions().clone(), &mut rand::rng())
-            .sharing(backend.senders.clone(), backend.pulse.clone(), is_first)
+            .sharing(backend.senders.clone(), backend.pulse.clone(), thread == 0)
             .serving(ServiceList::new(services.iter().map(|(name, it)| (name, it.protocol != Protocol::Framed)))),
         backend,
         ailments,
@@ -100,6 +108,8 @@ pub fn run(
         porch: Porch::default(),
         has_set_up: false,
         longest_wait: None,
+        next_tick: Stamp::default(),
+        tick_leeway: Duration::ZERO,
         outbox: Outbox::default(),
         errands: Errands::new(lane.bell().clone()),
         saves: Saves::default(),
@@ -110,38 +120,32 @@ pub fn run(
     };
     worker.circuits.see_date(clock::wall(), worker.backend.started);
     worker.follow(worker.backend.directory.subscribe());
-    let (mut inbox, mut ready, mut next_tick) = (Inbox::default(), Vec::new(), Stamp::default());
-    let (mut is_stirred, mut dozes) = (false, false);
+    let (mut inbox, mut ready, mut now) = (Inbox::default(), Vec::new(), clock::now());
     while !worker.circuits.has_slept() {
-        worker.wait(lane, if dozes && !is_stirred { next_tick + DOZE } else { next_tick }, &mut ready)?;
-        is_stirred |= ready.contains(&true);
+        worker.wait(lane, now, &mut ready)?;
         let is_behind = ready[0] && lane.receive(&mut inbox)?;
-        ready[0].then(|| worker.receive(&mut inbox));
+        now = if ready[0] { worker.receive(&mut inbox) } else { clock::now() };
         if ready[1] {
             lane.bell().reset();
-            lane.take_over(&mut inbox).then(|| worker.receive(&mut inbox));
+            now = if lane.take_over(&mut inbox) { worker.receive(&mut inbox) } else { now };
         }
-        let now = clock::now();
-        worker.read_services(&ready[2..], now);
-        worker.act(now);
-        let is_tick = now >= next_tick;
-        if is_tick {
-            next_tick = now + TICK;
-            worker.saves.any_takes(SHARD_SILENCE, now).then(|| worker.ailments.doubt_reach());
-            let is_ailing = worker.ailments.any();
-            worker.circuits.ail(is_ailing, now);
-            (is_first && is_ailing).then(|| lane.ring_others());
-            let awaits = worker.saves.count() > 0 || worker.framed.values().any(Framed::awaits_replies);
-            let has_duties = is_first || is_ailing || awaits;
-            dozes = !std::mem::take(&mut is_stirred) && !has_duties;
-            is_first.then(|| worker.register());
-        }
-        worker.transmit(socket);
+        worker.read_services(&ready[2..]);
+        worker.act(now, ready[1]);
+        let is_tick = now >= worker.next_tick;
+        worker.tick_leeway = if is_tick { worker.tick(lane, now) } else { worker.tick_leeway.min(TICK) };
         worker.write_services();
-        is_tick.then(|| worker.publish_metrics(thread));
+        worker.transmit(socket);
+        is_tick.then(|| worker.publish_metrics(thread, now));
         worker.set_up_one(now, is_behind);
     }
     Ok(())
+}
+
+/// A question that only reads is dropped at its next step once its circuit has closed.
+async fn ask(backend: &Backend, question: Question, waiting: &Waiting) -> Option<Down> {
+    let only_reads = matches!(question, Question::Plan { .. } | Question::Lease(_) | Question::Contacts { .. });
+    let mut answer = pin!(backend.answer(question));
+    poll_fn(|cx| if only_reads && waiting.has_gone() { Poll::Ready(None) } else { answer.as_mut().poll(cx) }).await
 }
 
 fn replier(circuits: &mut Reception) -> impl FnMut(Asker, Result<&[u8], Failure>) {
@@ -150,16 +154,31 @@ fn replier(circuits: &mut Reception) -> impl FnMut(Asker, Result<&[u8], Failure>
 
 impl Worker {
     /// Notes which are `ready`: the socket, the bell, and each framed service that is connected.
-    fn wait(&mut self, lane: &Lane, next_tick: Stamp, ready: &mut Vec<bool>) -> io::Result<()> {
-        let due = self.circuits.deadline().into_iter().chain(self.porch.deadline()).fold(next_tick, Stamp::min);
-        let is_idle = !std::mem::take(&mut self.has_set_up);
+    fn wait(&mut self, lane: &Lane, turn_began: Stamp, ready: &mut Vec<bool>) -> io::Result<()> {
+        let timers = self.circuits.deadline().into_iter().chain(self.porch.deadline());
+        let due = timers.fold(self.next_tick + self.tick_leeway, Stamp::min);
+        let is_idle = !std::mem::take(&mut self.has_set_up) && due > turn_began;
         let timeout = Timespec::try_from(if is_idle { clock::until(due) } else { Duration::ZERO }).ok();
         let own = [PollFd::new(lane.socket(), PollFlags::IN), PollFd::new(lane.bell(), PollFlags::IN)];
-        let mut sources: Vec<_> = own.into_iter().chain(self.framed.values().filter_map(Framed::interest)).collect();
+        let services = self.framed.iter().filter_map(|(_, framed)| framed.interest());
+        let mut sources: SmallVec<[_; 4]> = own.into_iter().chain(services).collect();
         rustix::io::retry_on_intr(|| poll(&mut sources, timeout.as_ref()))?;
         ready.clear();
         ready.extend(sources.iter().map(|source| !source.revents().is_empty()));
         Ok(())
+    }
+
+    /// All that can wait for a while, so that no other turn touches it. Returns how late the next time may be.
+    #[cold]
+    fn tick(&mut self, lane: &Lane, now: Stamp) -> Duration {
+        let (is_first, is_ailing) = (lane.index() == 0, self.ailments.any());
+        self.circuits.ail(is_ailing, now);
+        (is_first && is_ailing).then(|| lane.ring_others());
+        self.saves.any_takes(SHARD_SILENCE, now).then(|| self.ailments.doubt_reach());
+        self.framed.iter_mut().for_each(|(_, framed)| framed.expire(now, &mut replier(&mut self.circuits)));
+        self.next_tick = now + TICK;
+        let until_registering = if is_first { self.register(now).at_least_since(self.next_tick) } else { DOZE };
+        until_registering.min(if is_ailing || self.saves.count() > 0 { TICK } else { DOZE })
     }
 
     fn stand(&mut self, now: Stamp) {
@@ -167,7 +186,8 @@ impl Worker {
         self.circuits.stand(confirmation.is_confirmed(now));
     }
 
-    fn receive(&mut self, inbox: &mut Inbox) {
+    /// Returns the time.
+    fn receive(&mut self, inbox: &mut Inbox) -> Stamp {
         let reading = self.arrivals.read();
         let now = reading.now;
         self.stand(now);
@@ -192,6 +212,7 @@ impl Worker {
             }
             self.outbox.decline(&datagram);
         }
+        now
     }
 
     /// Does one handshake, once the turn's cells have left.
@@ -205,16 +226,15 @@ impl Worker {
         visitor.packets().for_each(|packet| _ = self.circuits.receive(now, packet, &self.backend.directory));
     }
 
-    fn read_services(&mut self, ready: &[bool], now: Stamp) {
+    fn read_services(&mut self, ready: &[bool]) {
         let answer = &mut replier(&mut self.circuits);
-        let connected = self.framed.values_mut().filter(|framed| framed.interest().is_some());
+        let connected = self.framed.iter_mut().map(|(_, framed)| framed).filter(|framed| framed.interest().is_some());
         connected.zip(ready).filter(|(_, ready)| **ready).for_each(|(framed, _)| framed.read(answer));
-        self.framed.values_mut().for_each(|framed| framed.expire(now, answer));
     }
 
     fn write_services(&mut self) {
         let (cx, answer) = (&mut Context::from_waker(&self.errands.waker), &mut replier(&mut self.circuits));
-        self.framed.values_mut().for_each(|framed| framed.write(cx, answer));
+        self.framed.iter_mut().for_each(|(_, framed)| framed.write(cx, answer));
     }
 
     fn start_errands(&mut self, now: Stamp) {
@@ -226,7 +246,7 @@ impl Worker {
                 }
                 Errand::Ask(question, waiting) => {
                     let backend = self.backend.clone();
-                    self.errands.start(async move { Done::Control(waiting, backend.answer(question).await) });
+                    self.errands.start(async move { Done::Control(ask(&backend, question, &waiting).await, waiting) });
                 }
                 Errand::Feedback(feedback) => self.backend.planners.feedback([feedback]),
                 Errand::LookUp(key) => self.look_up(key),
@@ -235,16 +255,19 @@ impl Worker {
     }
 
     /// Acts on the circuits' events, and then on all that errands and streams have brought.
-    fn act(&mut self, now: Stamp) {
+    fn act(&mut self, now: Stamp, has_rung: bool) {
         self.start_errands(now);
+        if !has_rung && !self.errands.has_new() {
+            return;
+        }
         while let Some(done) = self.errands.finished() {
             match done {
                 Done::Reply(asker, reply) => {
                     self.ailments.see(&reply);
                     self.circuits.reply(asker, &reply);
                 }
-                Done::Control(waiting, Some(answer)) => self.circuits.answer(waiting, &answer),
-                Done::Control(_, None) => {}
+                Done::Control(Some(answer), waiting) => self.circuits.answer(waiting, &answer),
+                Done::Control(None, _) => {}
                 Done::LookUp(key, found) => {
                     self.circuits.looked_up(&key, found, now, &self.backend.directory);
                     // The cells that came with her create have waited too.
@@ -267,7 +290,8 @@ impl Worker {
     }
 
     fn save(&mut self, context: Arc<receipts::Context>, run: Run, patience: Duration, waiting: Waiting, now: Stamp) {
-        let id = run.id();
+        let (id, crowd) = (run.id(), if run.is_opening() { 0 } else { self.saves.count() as u32 });
+        let patience = patience.max(CROWDING[1].min(CROWDING[0] * crowd));
         match self.saves.ask(id, waiting, now, Submitter::leisure(&run, patience)) {
             Asked::New => {
                 let submission = Submission { id, context, run, back: self.back.clone() };
@@ -295,7 +319,7 @@ impl Worker {
 
     fn serve(&mut self, asker @ (circuit, _): Asker, client: PublicKey, request: Request, now: Stamp) {
         if let Request::Message { service, body } = &request
-            && let Some(framed) = self.framed.get_mut(service)
+            && let Some((_, framed)) = self.framed.iter_mut().find(|(name, _)| name == service)
         {
             let taken = framed.call(asker, body, now);
             return taken.unwrap_or_else(|failure| self.circuits.reply(asker, &Reply::Failed(failure)));
@@ -323,11 +347,11 @@ impl Worker {
         });
     }
 
-    fn publish_metrics(&mut self, thread: usize) {
+    fn publish_metrics(&mut self, thread: usize, now: Stamp) {
         let mut tally = self.circuits.take_tally();
         (tally.longest_wait, tally.errands) = (self.longest_wait.take(), self.errands.count() + self.saves.count());
         tally.publish(thread);
-        self.backend.failed_setups.lock().add(clock::now(), tally.setups.failures());
+        self.backend.failed_setups.lock().add(now, tally.setups.failures());
         self.porch.favoured = self.backend.failed_setups.lock().relays.clone();
         (thread == 0).then(|| self.backend.publish_standing());
     }
@@ -347,12 +371,14 @@ impl Worker {
         }
     }
 
-    /// Until it is enrolled as an endpoint it stays away, or the directory would take it for a volunteer relay.
-    fn register(&mut self) {
-        if matches!(self.backend.directory.view().roster.role(&self.backend.key), Some(Role::Endpoint { .. })) {
-            for (registry, request) in self.backend.registrar.lock().poll(clock::now()) {
-                self.outbox.push(registry, None, 0, &request);
-            }
+    /// Returns when to call it again. Until it is enrolled as an endpoint it stays away, or the directory would take it for
+    /// a volunteer relay.
+    fn register(&mut self, now: Stamp) -> Stamp {
+        if !matches!(self.backend.directory.view().roster.role(&self.backend.key), Some(Role::Endpoint { .. })) {
+            return now;
         }
+        let mut registrar = self.backend.registrar.lock();
+        registrar.poll(now).iter().for_each(|(registry, request)| self.outbox.push(*registry, None, 0, request));
+        registrar.deadline()
     }
 }
