@@ -8,6 +8,7 @@ mod confirmation;
 pub mod credential;
 mod disowned;
 pub mod footing;
+mod handed_out;
 pub mod item;
 pub mod keyholders;
 pub mod lost_time;
@@ -27,5 +28,6 @@ pub mod word;
 
 pub use confirmation::Confirmation;
 pub use disowned::Disowned;
+pub use handed_out::HandedOut;
 pub use network::{DirectoryReplica, Network, Retired};
 pub use scope::Scope;

@@ -2,16 +2,12 @@
 
 use std::net::SocketAddr;
 use std::path::Path;
-use std::time::Duration;
-use std::{fs, io, thread};
 
 use alibi_base::{BadInput, Home, Peer, PublicKey, files};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::receipts::Day;
 use crate::witness::WitnessSet;
-
-const REREAD_EVERY: Duration = Duration::from_secs(3);
 
 /// A network's public keys, and the way to its directory. It holds no secret.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,33 +103,5 @@ impl Network {
 
     pub fn registries(&self) -> Vec<SocketAddr> {
         self.directory.iter().map(|replica| replica.registry).collect()
-    }
-
-    /// Passes on each file with other replicas that is handed out to a running node, from a thread of its own.
-    ///
-    /// One that cannot be read, or is another network's, changes nothing.
-    pub fn follow_file(mut self, home: &Home, mut take: impl FnMut(&Self) + Send + 'static) -> io::Result<()> {
-        let home = home.clone();
-        let follow = move || {
-            let mut parsed = None;
-            loop {
-                thread::sleep(REREAD_EVERY);
-                // Parsing it each time would be most of what an idle relay does.
-                let bytes = fs::read(home.network_path()).ok();
-                let Some(Ok(handed_out)) = (bytes != parsed).then(|| Self::of(&home)) else { continue };
-                parsed = bytes;
-                if self.is_changed_in(&handed_out) {
-                    tracing::info!("network.toml names other replicas of the directory");
-                    self = handed_out;
-                    take(&self);
-                }
-            }
-        };
-        thread::Builder::new().name("network.toml".into()).spawn(follow).map(drop)
-    }
-
-    fn is_changed_in(&self, file: &Self) -> bool {
-        let is_same_network = self.snapshot_keys.iter().any(|key| file.snapshot_keys.contains(key));
-        is_same_network && !file.directory.is_empty() && file.directory != self.directory
     }
 }

@@ -1,7 +1,6 @@
 //! The packet loop.
 
 use std::net::{Ipv6Addr, SocketAddr};
-use std::sync::mpsc;
 use std::time::Duration;
 
 use alibi_base::{Home, PublicKey, Stamp, codec};
@@ -11,7 +10,7 @@ use alibi_onion::relay::Host;
 use alibi_onion::{Incoming, Outgoing, Purpose};
 use alibi_protocol::signpost::Signpost;
 use alibi_records::registration::Standing;
-use alibi_records::{Network, Scope};
+use alibi_records::{HandedOut, Network, Scope};
 use anyhow::Context;
 
 use crate::calendar::Calendar;
@@ -40,7 +39,7 @@ pub struct Node<H> {
     month: Option<Month>,
     calendar: Calendar,
     home: Home,
-    handed_out: mpsc::Receiver<Network>,
+    handed_out: HandedOut,
     /// Until it is started.
     survey: Option<Survey>,
     signpost: Signpost,
@@ -73,8 +72,6 @@ impl<H: Hook> Node<H> {
         let mut carrier = Carrier::new(&config, &identity, &network, hook, &mut rand::rng());
         carrier.see_time(started);
         tracing::info!("relay {} is listening on UDP {}", identity.public(), config.listen);
-        let (hand_out, handed_out) = mpsc::channel();
-        network.follow_file(home, move |network| drop(hand_out.send(network.clone())))?;
         let mut node = Self {
             socket,
             door,
@@ -84,7 +81,7 @@ impl<H: Hook> Node<H> {
             month,
             calendar: Calendar::new(rand::random()),
             home: home.clone(),
-            handed_out,
+            handed_out: HandedOut::after(network, home),
             survey,
             signpost: Signpost::default(),
             key: identity.public(),
@@ -146,8 +143,8 @@ impl<H: Hook> Node<H> {
             }
             self.socket.send(&mut self.carrier.uplink.outbox);
             if now >= self.next_report || self.is_resting() {
+                (now >= self.next_report).then(|| self.take_handed_out());
                 self.report(now);
-                self.take_handed_out();
                 if self.crew.take_if(|crew| crew.is_idle(now)).is_some() {
                     self.gauge = Gauge::default();
                 }
@@ -159,9 +156,10 @@ impl<H: Hook> Node<H> {
         }
     }
 
+    /// The file stays in the kernel's cache, and reading it after a turn's packets have left costs less than a wake-up would.
     fn take_handed_out(&mut self) {
-        let Some(network) = self.handed_out.try_iter().last() else { return };
-        self.carrier.registrar.turn_to(&network);
+        let Some(network) = self.handed_out.look() else { return };
+        self.carrier.registrar.turn_to(network);
     }
 
     fn is_resting(&self) -> bool {
