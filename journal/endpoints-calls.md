@@ -35,21 +35,26 @@ In the full-size profiles of that state, tokio's lists of waiters, `Line::save`,
 | An acknowledgement waits for up to an RTT, and 100 ms at most | Not timed apart. A lost last packet is resent up to 75 ms later on a long link. |
 | A call from afar waits an RTT before it takes its way for silent. At an RTT over 200 ms, every call had brought a ping. | Found by reading |
 | One thread for calls uses tokio's scheduler for one thread | Within the noise |
-| The 200 ms tick waits for a turn that comes anyway, and a turn looks at errands only if the bell rang | Idle, 10.6 wake-ups a second became 7.2. Under load, tokio's and the futures' share of that thread fell from 2.1% to 0.6% of the profile. |
+| The 200 ms tick waits for a turn that comes anyway, and a turn looks at errands only if the bell rang | The first thread's registration still wakes it five times a second. Under load, tokio's and the futures' share of that thread fell from 2.1% to 0.6% of the profile. |
 | A plan, lease or list of contacts whose circuit has closed is dropped at its next step | Not measured |
 | A relay rereads `network.toml` after a turn, with no thread | A ninth of an idle relay's wake-ups. Its CPU time did not move. |
-| Each relay's refresh is drawn from 0.75 to 1.25 of its period, and a listed anchor looks at its standing each second | An idle landmark's packet loop woke 9.9 times a second, and then 6.2. |
+| Each relay's refresh is drawn from 0.75 to 1.25 of its period | Not measured |
 
 | The whole, for one endpoint | Before | After |
 |---|---|---|
-| No clients: µs and wake-ups a second | 3,976; 63 | 3,297; 54 |
+| No clients: µs and wake-ups a second, with the dropped change below | 3,976; 63 | 3,297; 54 |
 | Loaded: µs a Proved round trip | 325 | 273; 283 |
 | Loaded: its thread for calls, µs a second | about 12,000 | 8,400 |
 
 At full size the first three rows and the pings went in together with the log's own mends. On a calm day the endpoints then took 4.4 cores for 17,000 a second, where they had taken 7 for 3,000.
-The thread for calls was 18% of that. Half of an idle endpoint's wake-ups are its survey's.
+The thread for calls was 18% of that. With the rest, and the clients' new brakes, they took 225 µs a round trip at 21,100 a second. Half of an idle endpoint's wake-ups are its survey's.
 
 Quinn has no call for a ping. A call as a ping would wait for a free stream, and a busy connection would then seem dead. So a ping widens the receive window by a byte.
+
+## Dropped
+
+A listed anchor looked at its standing each second, and not ten times. An idle landmark's packet loop then woke 6.2 times a second for 9.9, and an endpoint's 7.2 for 10.6.
+But it delays an anchor's return, and a simulated endpoint that had moved no longer proved by the seventh second. That this was the cause was not confirmed before it was dropped.
 
 ## Wrong guesses
 

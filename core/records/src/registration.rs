@@ -27,7 +27,7 @@ const ENDORSE_PURPOSE: &str = "alibi relay endorsement 1";
 
 const FIRST_RETRY: Duration = Duration::from_millis(300);
 /// How often an anchor looks at its confirmation, and how soon after a standing it may ask again.
-const HOLD_POLL: Duration = Duration::from_secs(1);
+const HOLD_POLL: Duration = Duration::from_millis(100);
 const ANCHOR_RETRY: Duration = Duration::from_secs(2);
 const LONGEST_RETRY: Duration = Duration::from_secs(5);
 /// A node that nobody has challenged for this long may have been dropped, and registers again.
