@@ -39,8 +39,9 @@ const VAIN_CUTS: u32 = 3;
 const LEAST_SPARE: f64 = 0.3;
 /// How many short messages may run ahead of their mean rate.
 const MESSAGE_BURST: f64 = 12.0;
-/// What a rest leaves of the rate.
+/// What a rest leaves of the rate, if that is at least so near its peak.
 const AFTER_REST: f64 = 0.9;
+const NEAR_PEAK: f64 = 0.5;
 /// Pieces take a second circuit from this share of what the first one's relays allow, and leave it below that.
 const SECOND_SHARES: [f64; 2] = [0.99, 0.8];
 /// She spares her circuits once only so many are left, if her round trips have at least so many cells.
@@ -63,6 +64,8 @@ pub struct Pace {
     /// The steps to go before the next search.
     steps_left: u32,
     queued_rate: f64,
+    /// The highest rate at which there was no queue, less a share for each rest since.
+    peak_rate: f64,
     cuts_in_a_row: u32,
     uncut: Option<Uncut>,
     /// The cells that bulk counts for with each of its request cells.
@@ -314,6 +317,7 @@ impl Pace {
     }
 
     fn rise(&mut self, look: &Look, step: f64, now_s: f64) {
+        self.peak_rate = self.peak_rate.max(self.rate);
         let mut rate = self.rate * (1.0 + step);
         if !self.is_searching() {
             // Trains would only queue again near the rate at which she last met a queue.
@@ -360,8 +364,12 @@ impl Pace {
     /// Takes word that her pieces have rested a circuit. That drains any queue before it can be seen to grow, and jitter spoils
     /// more the fuller a link is.
     pub fn rested(&mut self) {
-        self.steps_left = CALM_STEPS;
-        (self.rate, self.uncut) = ((self.rate * AFTER_REST).max(self.path.first_rate().min(self.rate)), None);
+        // A rate that a stall has just cut deeply is no cause of rests, and must be free to search.
+        if self.rate >= NEAR_PEAK * self.peak_rate {
+            self.steps_left = CALM_STEPS;
+            (self.rate, self.uncut) = ((self.rate * AFTER_REST).max(self.path.first_rate().min(self.rate)), None);
+        }
+        self.peak_rate *= AFTER_REST;
     }
 
     /// Takes a round trip that lost a cell.

@@ -43,6 +43,10 @@ impl Core {
             if self.counts.is_rest_due(&self.circuits[id].relays) {
                 self.begin_rest(id, turn);
             }
+            // A long detour begins as a silence, so an answer alone must not let a window of pieces follow.
+            if self.circuits[id].role == Role::Active && self.circuits[id].health.is_silent() {
+                self.circuits[id].health.doubt(turn);
+            }
         }
         let is_held =
             |link| [Role::Active, Role::Standby].iter().any(|role| self.circuits.in_role(*role) == Some(link));

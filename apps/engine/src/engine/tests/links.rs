@@ -509,7 +509,7 @@ fn table() {
 
 /// Uploads with their start: the Proved share of the most that TCP could have, the share Unproved, rests and circuits.
 ///
-/// `cargo test -p alibi-engine --lib links::field -- --ignored --nocapture`
+/// `cargo test -p alibi-engine --lib links::field -- --ignored --nocapture`, with `ROWS=4g,wifi` for only those
 #[test]
 #[ignore = "it is a benchmark"]
 fn field() {
@@ -528,7 +528,9 @@ fn field() {
         ("dsl", radio(2.0, 0.05, 0.0, 0.0), 20.0, 20),
         ("fast", radio(200.0, 0.05, 0.0, 0.0), 20.0, 4),
     ];
-    for (name, case, slack_ms, seconds) in rows {
+    for (name, case, slack_ms, seconds) in
+        rows.into_iter().filter(|row| std::env::var("ROWS").map_or(true, |it| it.split(',').any(|it| it == row.0)))
+    {
         for timing in TIMINGS {
             let seeds = 20..23;
             let run = |seed| {
