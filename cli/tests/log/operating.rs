@@ -135,7 +135,8 @@ async fn receipts_outlive_a_change_of_the_logs_key() {
         room.rig.network.retired =
             vec![alibi_records::Retired { key, last_day: alibi_records::receipts::Day(last_day) }];
         room.rig.home("editor", &room.editor).unwrap();
-        assert_says(&room.alibi("verify old.jsonl --network editor/network.toml", code), words);
+        assert_says(&room.alibi("verify old.jsonl --network editor/network.toml", 1), words);
+        assert_says(&room.alibi("verify old.jsonl --network editor/network.toml --trust-retired", code), words);
         assert_says(&room.alibi("audit --home editor", 0), "4 Proved");
     }
 }

@@ -133,7 +133,13 @@ async fn prune_hold_and_restore(names_groups: bool) {
         log.iter().for_each(|name| network.kill(name));
         network.start_listed(&told);
     }
-    assert!(network.say("retention show").ok().contains("no receipts"));
+    // They are hidden from the first read on, and deleted in the background.
+    network.add_editor("eve");
+    network.say("audit --home eve --story harbour").fails(1, "no receipts at all");
+    eventually("the pruned receipts are deleted", || {
+        let shown = network.say("retention show").ok();
+        if shown.contains("no receipts") { Ok(()) } else { Err(shown) }
+    });
     assert!(network.called("bo")[0].ends_with("reporter"));
 }
 

@@ -188,6 +188,25 @@ fn under_her_own_timing_the_shortest_suspend_in_flight_is_unproved_even_if_a_sle
 }
 
 #[test]
+fn probes_that_give_no_time_are_not_taken_for_a_region_that_is_too_near() {
+    let mut sim = Sim::new(1, |profile| profile.timing = alibi_proof::Timing::Own);
+    for step in 0..4_000 {
+        if step % 100 == 0 {
+            sim.offer();
+        }
+        sim.run(ms(10));
+        sim.clock.slept += Duration::from_micros(500);
+    }
+    let refusals = sim.history().into_values().filter_map(|trip| trip.refused);
+    let causes =
+        Vec::from_iter(refusals.filter_map(|it| if let crate::Refusal::Plan(it) = it { Some(it.cause) } else { None }));
+    assert!(
+        !causes.is_empty() && causes.iter().all(|it| *it == alibi_protocol::advice::Cause::ProbesFail),
+        "{causes:?}"
+    );
+}
+
+#[test]
 fn an_endpoint_that_sleeps_at_any_moment_of_a_flight_proves_nothing_until_it_has_started_anew() {
     for (timing, links) in TIMINGS.into_iter().flat_map(|timing| (0..4).map(move |links| (timing, links))) {
         let mut sim = on_route(82, timing, ROUTES[0]);

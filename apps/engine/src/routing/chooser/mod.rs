@@ -350,7 +350,10 @@ impl Chooser {
                 self.tries_left = 0;
                 (1.0, blame(true), Cause::ProbesFail)
             }
-            Ending::Late { .. } if choice.fast_stage.is_some() => (1.0, blame(false), Cause::ProbesFail),
+            // Probes that gave no time say nothing of how near a region is.
+            Ending::Late { by_us, .. } if by_us == 0 || choice.fast_stage.is_some() => {
+                (1.0, blame(false), Cause::ProbesFail)
+            }
             // The plan guessed her first link, so its other routes are as likely to be wrong.
             Ending::Late { by_us, .. } if self.pings.has_news && choice.pings_us[0] >= Some(by_us / 2) => {
                 self.tries_left = 0;
