@@ -83,6 +83,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [An outside test of the rules for lost memories](stores-and-restores-under-test.md)
 - [Counting a file's attempts from the log](attempts-from-the-log.md)
 - [The witnesses name a file's attempts](attempts-at-the-witnesses.md)
+- [A silent bureau, under never-twice](a-silent-bureau.md)
 - [An opening that came after the next attempt](an-opening-that-came-late.md)
 - [Removals, and stores that cannot be read](removals-and-unread-stores.md)
 - [What is left open at a bureau](left-open-at-a-bureau.md)
@@ -93,6 +94,8 @@ An entry describes the code as it was then, and later entries replace some earli
 
 - [Sealed items: two seals, and two signatures on an editor's key](sealed-items.md)
 - [What posting costs beside a plain file](the-cost-of-posting.md)
+- [Sending items side by side](items-side-by-side.md)
+- [An editor's calls on a link that loses packets](an-editors-calls.md)
 - [How an editor reaches a bureau, and when an item leaves the outbox](desk-and-outbox.md)
 - [A certificate for each item](certificates-for-items.md)
 - [A page on loopback](a-page-on-loopback.md)
@@ -114,6 +117,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [A planner's cost at ten times the network](planner-cost.md)
 - [Where the ceiling's last tenth goes](share.md)
 - [Choosing among bureaus](any-bureau.md)
+- [The planner picks the bureau](the-planner-picks.md)
 - [Before and after a refusal](before-and-after-a-refusal.md)
 - [Herding](herding.md)
 
@@ -138,6 +142,8 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Six relays in a cell of 1,200 bytes](six-relays-in-a-cell.md)
 - [A way in without UDP](a-way-in-without-udp.md)
 - [Pacing bulk](pacing.md)
+- [A spoiled piece is only a probe](spoiled-pieces.md)
+- [The pace of pieces](the-pace-of-pieces.md)
 - [One pace for narrow and wide links](congestion.md)
 - [Queues that are not hers, and stops that the rule never made](queues-that-are-not-hers.md)
 - [Enough circuits for a file](circuits-for-a-file.md)
@@ -161,15 +167,23 @@ An entry describes the code as it was then, and later entries replace some earli
 - [What a client waits for after a death](holds-after-a-death.md)
 - [A flood of set-ups](a-flood-of-set-ups.md)
 - [A cold start](cold-start.md)
+- [A crowd at the log](a-crowd-at-the-log.md)
+- [One budget](one-budget.md)
+- [The survey's budget](the-surveys-budget.md)
 
 ## Speed and scale
 
 - [The baseline](baseline.md)
 - [How far a round trip's CPU is from its floor](roofline.md)
+- [Where the time goes](where-the-time-goes.md)
 - [What a relay costs](relay-cost.md)
 - [A relay's threads](relay-threads.md)
 - [The cost of the two ends](ends-speed.md)
 - [What the two ends spend on a round trip](ends-wake-ups.md)
+- [What an endpoint's calls and idle hours cost](endpoints-calls.md)
+- [One schedule for all that rides](one-schedule.md)
+- [A cheaper `echo`, and its second of overhead](cheaper-echo.md)
+- [Short turns at the client](short-turns.md)
 - [A round trip has no largest cost](no-largest-cost.md)
 - [Timing the commands](commands.md)
 - [An hour's memory](memory.md)
@@ -219,3 +233,4 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Tests that fail at random](tests-that-fail-at-random.md)
 - [A test excuses a late message only on evidence](excuses-need-evidence.md)
 - [Trying to get a false certificate](breaking-the-answers.md)
+- [Trying to break rests, a silent bureau's verdict, and a change of keys](breaking-rests-and-keys.md)
