@@ -78,7 +78,8 @@ def clients(offers: list[Offer], first_offers: dict[str, float]) -> None:
 
 
 def machines(report: dict[str, Any]) -> None:
-    seconds, proved, roles = len(report["offered_by_second"]), max(1, report["proved_saved"]), report["lab"]["roles"]
+    seconds, proved = len(report["offered_by_second"]), max(1, report["proved_saved"])
+    roles = {name: role | role["spent"] for name, role in report["lab"]["roles"].items()}
     spare_s = report["lab"]["earth"]["spare_s"]
     roles["lab"]["cpu_s"] += roles.pop("earth")["cpu_s"]
 

@@ -58,7 +58,6 @@ pub struct Role {
     /// In the scored time.
     pub cpu_s: f64,
     /// In the scored time. The Earth's threads are among the lab's here.
-    #[serde(flatten)]
     pub spent: Spent,
     /// Of all its processes together, at even steps from the start of the scored time to its end.
     pub private_mib: Vec<f64>,

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 
 /// Where the time of some threads went. A thread that has ended takes its counts with it.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
-#[serde(default)]
 pub struct Spent {
     /// The part of their CPU time that was the kernel's.
     pub kernel_s: f64,
