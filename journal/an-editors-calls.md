@@ -33,3 +33,7 @@ The log's check that it is whole took 1.3 to 1.6 s, and began only after the dow
 ## Many short items
 
 Each is nearly all waiting. The desk takes 32 at once, which is as many calls as a replica allows her, and still only 8 of over 256 kB.
+
+## Result
+
+`reach/desk-on-wifi` fetches 100 MB. With Cubic it was unfinished after 26 s. With the controller and the early check it had 64% of TCP's goodput, and with spans in order too 77%, on a quieter machine.

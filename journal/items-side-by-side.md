@@ -46,3 +46,16 @@ A slow link would then be crowded again and again, so growth stops while over a 
 
 That rule first counted every late item. On a machine so busy that 8 of 33 were late though they went alone, it never sent two at once. Now items that went alone give the share that is late anyway, and only the excess counts.
 In a model where all items are late once there are too many, growing by three after a halving made 59 of 200 late. Growing by one from then on keeps it to 40 or fewer. No real slow link was measured.
+
+## Result
+
+One run each, with a load of 30 to 60. In the last row's run the host took 11% of the cores during the outbox, and 27% during the fetch.
+
+| | Before | After | Aim |
+|---|---|---|---|
+| A note behind 300 MB | Until the video had gone | 3.0 s | 5 s |
+| `reach/many-small-items`: stored within 20 s | 5 of 200 | 175 | 200 |
+| All 200 stored, and fetched | 343 s and 32 s, on another day | 24.5 s and 10.5 s | 20 s and 8 s |
+
+In that last run 46 items had an Unproved round trip. Growing to 32 at once took the first 5 s, and each generation then started in one burst.
+Untried: starting items 25 ms apart, growing faster, and at the desk taking more at once, with an item's certificate asked for beside the word that she has it.
