@@ -259,7 +259,7 @@ fn a_small_diversion_on_a_mobile_link_reaches_the_log_as_does_one_that_meets_a_s
     }
 }
 
-/// Whether she was refused during the diversion, and none of her round trips was under way at any time in it.
+/// Whether she was refused during the diversion, and none of her round trips was under way in it or took its way.
 fn sent_nothing(world: &World, client: usize) -> bool {
     let folder = tempfile::tempdir().unwrap();
     alibi_sim::simulate(world, Some((folder.path(), 1.0))).unwrap();
@@ -272,9 +272,13 @@ fn sent_nothing(world: &World, client: usize) -> bool {
     let was_under_way = |trip: &Value| {
         time_s(trip, "sent_us").is_some_and(|sent_s| sent_s < DIVERTED_S.end)
             && time_s(trip, "replied_us").is_none_or(|replied_s| replied_s >= DIVERTED_S.start)
-            && time_s(trip, "saved_us").is_none_or(|saved_s| saved_s >= DIVERTED_S.start)
+            && time_s(trip, "judged_us").or(time_s(trip, "saved_us")).is_none_or(|end_s| end_s >= DIVERTED_S.start)
     };
-    hers.iter().any(was_refused) && !hers.iter().any(was_under_way)
+    let took_a_turn = |trip: &Value| {
+        let mut routes = trip["legs"].as_array().into_iter().flatten().flat_map(|leg| leg.as_array().unwrap());
+        routes.any(|route| route.as_array().unwrap().len() > 2)
+    };
+    hers.iter().any(was_refused) && !hers.iter().any(|trip| was_under_way(trip) || took_a_turn(trip))
 }
 
 fn assert_every_diversion_of_payload_on_a_mobile_link_alerts(seeds: Range<u64>) {
