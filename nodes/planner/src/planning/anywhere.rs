@@ -127,22 +127,23 @@ mod tests {
                 let to = |endpoint| Request { any_bureau: true, ..Request::new(Goal { endpoint, ..goal.clone() }) };
                 let mut has_plan = |bureau: &_| matches!(planning.answer(&map, &to(*bureau), random), Answer::Plan(_));
                 let working = Vec::from_iter(BUREAUS.map(key).filter(&mut has_plan));
-                let asked = key(BUREAUS.start);
-                match planning.answer(&map, &Request { may_redirect: true, ..to(asked) }, random) {
-                    Answer::PlanTo(picked, _) => {
-                        assert!(working.contains(&picked), "{goal:?}");
-                        moved += usize::from(!working.contains(&asked));
+                for asked in BUREAUS.map(key) {
+                    match planning.answer(&map, &Request { may_redirect: true, ..to(asked) }, random) {
+                        Answer::PlanTo(picked, _) => {
+                            assert!(working.contains(&picked), "{goal:?}");
+                            moved += usize::from(!working.contains(&asked));
+                        }
+                        Answer::Plan(_) => assert!(working.contains(&asked), "{goal:?}"),
+                        // Among few relays a gamble may still work, and is named.
+                        Answer::Refused(refusal) => {
+                            assert!(working.is_empty() || !refusal.bureaus.is_empty(), "{goal:?}");
+                            refused += 1;
+                        }
+                        other => panic!("{other:?}"),
                     }
-                    Answer::Plan(_) => assert!(working.contains(&asked), "{goal:?}"),
-                    // Among few relays a gamble may still work, and is named.
-                    Answer::Refused(refusal) => {
-                        assert!(working.is_empty() || !refusal.bureaus.is_empty(), "{goal:?}");
-                        refused += 1;
-                    }
-                    other => panic!("{other:?}"),
                 }
             }
-            assert!(moved > 3 && refused > 3, "{moved} {refused}");
+            assert!(moved > 3 && refused > 3 * BUREAUS.len(), "{moved} {refused}");
         }
     }
 
