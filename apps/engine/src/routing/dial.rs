@@ -351,9 +351,10 @@ impl Dialer {
         let (relays, endpoint) = (self.draw(call, lane, bureau, &mut turn.shared.random)?, bureau.peer);
         let places = Vec::from_iter(call.from.into_iter().chain(relays.map(|it| it.1)).chain([bureau.place.centre]));
         let way_m: f64 = places.windows(2).map(|pair| pair[0].approx_distance_m(pair[1])).sum();
-        let stagger = (self.stagger + STAGGER_PER_KM.mul_f64(way_m / 1e3)) * link.first_rtts();
+        let longer = 1.0 + STAGGER_PER_KM.mul_f64(way_m / 1e3).div_duration_f64(self.stagger.max(STAGGER_PER_KM));
+        let wait = backed_off.at_least_since(turn.now);
         let lane = &mut self.lanes[link as usize];
-        lane.next_at = turn.back_off(stagger, lane.attempts as u32 - 1, LONGEST_WAIT);
+        lane.next_at = turn.after(wait.mul_f64(longer).min(wait.max(LONGEST_WAIT)));
         Some(lane.take(relays, endpoint))
     }
 

@@ -81,6 +81,10 @@ fn a_circuit_outlasts_many_rests_if_it_proves_in_between_and_every_piece_has_its
         sim.bureau.routes.truncate(1);
         for _ in 0..15 {
             send(&mut sim, 30, 4 * RTT);
+            // Pieces that still waited for the pace would be diverted too, and so be over a fifth.
+            while sim.core.has_round_trips() {
+                sim.run(RTT);
+            }
             spoil_four(&mut sim);
         }
         sim.run_s(5);
