@@ -57,3 +57,29 @@ Steering's other fault was that her own queue and cues raise the estimate of jit
 | A roomier standby takes over | With rests alone, the real upload over Wi-Fi stayed on its first circuit, which had 5 ms, and took 24 s. Stops had used to move it. |
 | The standby takes over only at a rest | Taking over as soon as pieces were in doubt saves a cue's wait, and the controllers above were measured so. But a detour of everything then got 14 pieces where other round trips got 12. |
 | A second pace on the standby | Two plain paces share her link as two TCP flows would. It starts at an eighth of the first's rate: from 45 cells a second, pieces of 32 cells made each round of its search take over a second. Under `echo` it still added only 15% in seconds 4 to 8, against over 60% under `own`. That was not traced. |
+| A silent circuit is probed before pieces go on | Under `echo` a detour of 300 ms begins as a silence, and one late answer let a window follow: 14 pieces against 10 other round trips, since pieces find their rate sooner. |
+| A rest spares a rate that is under half its peak | A stall cuts the rate deeply and then rests the circuit, and the rest had put off the search that would undo the cut. |
+
+## Where it stands
+
+Seeds 20 to 22, on virtual time:
+
+| | `own` | `echo` | With bold steps: `own` | `echo` |
+|---|---|---|---|---|
+| 4G | 41% to 53%; 11% to 13% | 2% to 19%; 11% to 18% | 48% to 54%; 11% to 13% | 21% to 23%; 14% to 15% |
+| Wi-Fi, 20 ms of slack | 73% to 75%; 1.5% | 67% to 70%; 2% | | |
+| Wi-Fi, 8 ms | 54% to 65%; 3% to 5% | 49% to 56%; 4% to 6% | 54% to 68%; 4% to 5% | 45% to 52%; 4% to 9% |
+
+*Bold steps* are of a fifth, on a jittery link, until the rate nears one that cost a rest. They mend the run of 2%, which stayed slow without one rest. They came too late to be tested in full, and their patch lies beside this file.
+
+Real processes under `echo`, in single runs of development builds on three cores of a busy machine:
+
+| | Rests alone | With this pace, before the last two rows of changes | With those and bold steps | Aim |
+|---|---|---|---|---|
+| 30 MB over Wi-Fi with 0.5% loss | 24.3 s | 9.6 s, 3.6% Unproved | | 7.5 s |
+| 90 s over 4G | | 15.3 MB Proved, 21% Unproved | 17.6 MB, 21% | 30 MB |
+
+**Both aims are missed.** On Wi-Fi the pace reached the link's rate 1.3 s after the first payload, and the file's cells alone take over 6 s. On 4G the real link spoiled a fifth of the pieces at a third of its rate, so no pace would have met the aim there.
+
+Three older tests of links lie near their limits. One more random draw elsewhere in the client failed them: 1.5% Unproved after a link narrows (limit 0.5%), a download at 40% of a policer's rate (50%), and 3.4% Unproved beside others' bursts (3%).
+Taking out that draw made them pass again, which mends nothing in the pace.
