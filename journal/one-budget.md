@@ -62,6 +62,11 @@ she draws once one is silent, and she asks for a plan without it if every route 
 
 They were not timed apart, and the rows differ by the planners' and the claims' changes of the same day too.
 
+## A passing queue
+
+With fewer probes, none of 27,000 passing queues cost a circuit, so I took the two known issues about that for gone. A later shift of the random numbers showed one again: three probes had agreed by chance.
+A circuit that has passed is now left only after four, whatever came before. That costs a detour one more RTT, and makes the mistake rarer, not impossible.
+
 ## What is left
 
 - **The burst misses 90%** on a machine with less than twice the room. As landed, its worst 5 s were 0.28 at `m` = 1.7 on seed 2. The blind messages alone take over a second of such a machine.

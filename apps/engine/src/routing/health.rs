@@ -44,8 +44,6 @@ pub struct Health {
     passed: bool,
     /// The slack of the latest time that was late.
     last_miss_us: Option<i32>,
-    /// Whether two misses have been as far apart as a queue's, since it was last fit.
-    has_queued: bool,
     /// When it was last fit, and the probes since.
     doubted: Stamp,
     pub probes: u32,
@@ -90,7 +88,6 @@ impl Health {
             score: if on_trial { 0 } else { PASS },
             passed: false,
             last_miss_us: None,
-            has_queued: false,
             doubted: now,
             probes: 0,
             probe_at: now,
@@ -162,7 +159,7 @@ impl Health {
             let patience = Duration::from_secs_f32(turn.shared.random.random_range(QUEUE_PATIENCE_S));
             (self.doubted, self.give_up_at, self.probe_at) =
                 (turn.now, turn.now + patience, turn.after(Duration::ZERO));
-            (self.probes, self.awaited, self.last_miss_us, self.has_queued) = (0, false, None, false);
+            (self.probes, self.awaited, self.last_miss_us) = (0, false, None);
         }
     }
 
@@ -236,7 +233,6 @@ impl Health {
         let far = slack_us.is_some_and(|slack_us| self.slack.is_surprise(slack_us));
         let queued =
             slack_us.zip(self.last_miss_us).is_some_and(|(us, before)| us < 0 && us.abs_diff(before) > QUEUED_US);
-        self.has_queued |= queued;
         // A queue that is draining will be gone before another circuit could be built.
         let is_draining = queued && slack_us.zip(self.last_miss_us).is_some_and(|(us, before)| us > before / 4 * 3);
         self.score += match slack_us {
@@ -247,8 +243,8 @@ impl Health {
                 let before_us = self.last_miss_us.replace(slack_us);
                 let steady = before_us.is_some_and(|us| self.slack.agree(us, slack_us));
                 match (far, steady) {
-                    // Two probes of a queue agree by chance now and then, and so do three. After a queue it takes one more.
-                    (true, true) if self.passed && (self.has_queued || self.score == PASS - 1) => -1,
+                    // Three probes of a queue agree by chance now and then, so it takes four.
+                    (true, true) if self.passed => -1,
                     (true, true) => -2,
                     (true, false) if self.passed => {
                         self.probe_at = turn.back_off(FIRST_GAP, self.probes.saturating_sub(1), LONGEST_GAP);

@@ -306,3 +306,19 @@ fn small_shifts_in_delay_get_no_message_refused_of_one_that_has_sped_up() {
 fn known_issue_small_shifts_in_delay_get_few_messages_refused_on_a_link_with_jitter() {
     assert!(refused_for_shifts(Duration::from_millis(2)) < 0.05, "a known issue");
 }
+
+#[test]
+fn behind_a_queue_at_every_hop_she_asks_after_her_message_by_pings_alone() {
+    for seed in 500..510 {
+        let mut sim = working(seed);
+        sim.queue = Duration::from_millis(100);
+        let before = sim.packet_count;
+        sim.offer();
+        sim.run(Duration::from_millis(750));
+        let packets = sim.packet_count - before;
+        assert!(packets <= 3 * PACKETS_A_CELL, "seed {seed}: {packets}");
+        sim.queue = Duration::ZERO;
+        sim.run_s(3);
+        assert!(sim.try_one().is_proved(), "seed {seed}");
+    }
+}
