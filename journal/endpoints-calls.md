@@ -54,7 +54,11 @@ Quinn has no call for a ping. A call as a ping would wait for a free stream, and
 ## Dropped
 
 A listed anchor looked at its standing each second, and not ten times. An idle landmark's packet loop then woke 6.2 times a second for 9.9, and an endpoint's 7.2 for 10.6.
-But it delays an anchor's return, and a simulated endpoint that had moved no longer proved by the seventh second. That this was the cause was not confirmed before it was dropped.
+But it delays an anchor's return by up to a second.
+
+I also blamed it for a test in which a simulated endpoint that had moved no longer proved by the seventh second. That was wrong: a build with the planners' and the survey's changes, and without this one, fails it too.
+That world has about 2 ms to spare. On seeds 0 to 31, nobody proved in that second on 6 seeds before those changes, and on 12 after all changes. On two of them that were run for 100 s, nobody proved again. The cause was not found.
+The test's own seed passes again since a change to the client's random draws, which mends nothing.
 
 ## Wrong guesses
 
