@@ -19,8 +19,10 @@ No function had over 4%. So no one change gets near the floor.
 
 ## What was built
 
-- A full turn that finds circuits and lease in order lets the next ones, for up to 2 s, take only the steps for payload and claims. The clearance is worked out as ever.
+- Short turns, which were [taken out again](#why-they-were-taken-out). A full turn that finds circuits and lease in order lets the next ones, for up to 2 s, take only the steps for payload and claims. The clearance is worked out as ever.
   Marking each order as one that needs a full turn would break at the next order that somebody adds. So each short turn checks the state itself, and any event that is not on a short list ends the spell.
+  That check at first missed a reply that is overdue. Its query waits for a ping of her entry, which only a full turn sent, so half of all lost cells made the circuit seem silent.
+  On a link that loses 1%, 205 of 400 seeds then had losses on a fourth circuit, against 49 with full turns alone. I had put that test's failure down to others' unfinished work.
 - The folder is looked at only in a turn that could send payload, and no longer in a reply's.
 - A short value is encoded on the stack and copied once. A growing vector had been moved several times, which was 3% of the profile. Every role shares that.
 - The store's thread sleeps until there is a change. It had woken four times a second in an idle client, which is now left with two looks a second at her town.
@@ -39,6 +41,12 @@ Little. These are samples of one profile each, of the simulator on `peak-echo` a
 On real processes at that scale a client took 320 µs a round trip before and 329 after, with 200 threads waiting for 32 cores. That shows no gain, and could hide one.
 At full size, with this change, clients took 195 µs for each Proved round trip, on a day that still had 7% of its offers refused as busy. The top of that profile was allocation, copying, handshakes and a heap.
 I had guessed at a third. The floor of 40 µs counts payload alone, while nearly half of all offers are refused, and their clients still dial, ask and wake.
+
+## Why they were taken out
+
+With the overdue reply mended, a test of an overload held a message for 718 ms on one seed of ten, and passed with full turns alone. I did not find out why.
+Every step that is added to a full turn needs a matching condition in the short one, and nothing says when one is missing. That is too much risk for a gain that did not show on real processes.
+[The patch](short-turns.patch) has them, with that mend. The other three changes stay.
 
 ## Not built
 

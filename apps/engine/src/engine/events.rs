@@ -11,7 +11,6 @@ use alibi_protocol::{Contacts, Dismissal, Down};
 use alibi_prover::Calendar;
 use alibi_records::receipts::NotSaved;
 
-use super::cruising;
 use super::state::Core;
 use crate::Event;
 use crate::congestion::traffic::Asked;
@@ -33,7 +32,6 @@ impl Core {
             self.circuits.iter_mut().find_map(|circuit| Some((circuit.id(), circuit.wire.next_event()?)))
         {
             news |= !matches!(event, WireEvent::PayloadSent { .. } | WireEvent::ReplyBegan { .. });
-            self.cruise.take_if(|_| !cruising::is_routine(&event));
             self.handle(id, event, turn);
         }
         news
@@ -158,7 +156,6 @@ impl Core {
     }
 
     fn hear(&mut self, id: LinkId, message: Down, turn: &mut Turn) {
-        self.cruise.take_if(|_| !matches!(message, Down::Saved(_)));
         match message {
             Down::Lease(lease) if self.calls.asked == Some((id, lease.nonce)) => {
                 self.return_if_listed(id, &lease, turn)

@@ -8,7 +8,6 @@ mod bureaus;
 mod calls;
 mod claims;
 mod control;
-mod cruising;
 mod events;
 mod forecast;
 mod leasing;

@@ -51,16 +51,6 @@ impl Core {
         self.drain(turn);
         self.mind_silence(now);
         self.circuits.iter_mut().for_each(|circuit| circuit.mind_queries(&mut self.traffic.budget, turn));
-        if !self.cruises(turn) {
-            self.take_every_step(turn);
-        }
-        self.traffic.end_turn(now);
-        self.set_gates(turn);
-        self.wake = turn.wake;
-    }
-
-    fn take_every_step(&mut self, turn: &mut Turn) {
-        let (now, mut claims_wake) = (turn.now, turn.wake);
         while self.phase != Phase::Closed && !self.rests(turn) {
             // Silent circuits' probes could use up all that she allows herself. They come first only if a queue may be why.
             if !self.traffic.queues.has_met_one(now) {
@@ -79,10 +69,7 @@ impl Core {
             self.offers.refuse_unwanted(&self.streams, turn);
             self.dispatch(turn);
             self.look_out(turn);
-            // Their deadlines pass with each run, so those must not outlast this turn as the others do.
-            std::mem::swap(&mut turn.wake, &mut claims_wake);
             self.settle_claims(turn);
-            std::mem::swap(&mut turn.wake, &mut claims_wake);
             self.renew_lease(turn);
             self.ask_questions(turn);
             self.keep_control(turn);
@@ -90,8 +77,9 @@ impl Core {
                 break;
             }
         }
-        self.begin_cruise(turn);
-        turn.wake = turn.wake.min(claims_wake);
+        self.traffic.end_turn(now);
+        self.set_gates(turn);
+        self.wake = turn.wake;
     }
 
     /// She is unheard while a circuit is in doubt that a queue could explain, and no prompt answer has ruled one out.

@@ -14,7 +14,6 @@ use alibi_records::word::KeyStart;
 use serde::de::DeserializeOwned;
 
 use super::calls::Calls;
-use super::cruising::Cruise;
 use super::offers::Offers;
 use super::outbox::Outbox;
 use crate::attempt::PATIENCE;
@@ -47,7 +46,6 @@ pub struct Core {
     pub(super) phase: Phase,
     pub(super) rest: Rest,
     pub(super) wake: Stamp,
-    pub(super) cruise: Option<Cruise>,
     /// When it last gave back the room that it was not using.
     pub(super) tidied: Stamp,
 
@@ -151,7 +149,6 @@ impl Core {
             phase: Phase::Open,
             rest: Rest::At(now + REST_AFTER),
             wake: now,
-            cruise: None,
             tidied: now,
             leases: Leases::new(recall(kept, Slot::Snapshot).unwrap_or(0)),
             session: None,

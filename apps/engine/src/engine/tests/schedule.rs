@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use alibi_proof::{Policy, Timing};
+use alibi_proof::Timing;
 
 use super::history::Trip;
 use super::sim::{CLIENT, Sim};
-use super::{RTT, TIMINGS, working, working_with};
+use super::{RTT, working, working_with};
 use crate::Event;
 
 fn echoed(seed: u64, max_unproved: Option<u32>) -> Sim {
@@ -98,31 +98,11 @@ fn a_detour_stops_a_busy_senders_circuit_at_its_count() {
 }
 
 #[test]
-fn most_turns_of_a_busy_sender_are_short_and_each_bar_to_payload_holds_in_the_next() {
-    let bars: [fn(&mut Sim); 4] = [
-        |sim| sim.core.snapshot_used(sim.bureau.snapshot + 1),
-        |sim| sim.core.hush(),
-        |sim| sim.disk_works = false,
-        |sim| sim.core.set_policy(Policy::new(["FR".parse().unwrap()], false), sim.now, &mut sim.shared),
-    ];
-    for (timing, (number, bar)) in TIMINGS.into_iter().flat_map(|it| bars.iter().enumerate().map(move |bar| (it, bar)))
-    {
-        let mut sim = working_with(10, |profile| profile.timing = timing);
-        let mut short = 0;
-        for _ in 0..100 {
-            let before = sim.core.cruise;
-            sim.offer();
-            sim.run(Duration::from_millis(130));
-            short += u32::from(before.is_some() && before == sim.core.cruise);
-        }
-        assert!(short > 70 && sim.core.cruise.is_some(), "{short} under {timing:?}");
-        // Under `echo` this one waits for its cue.
-        sim.offer();
-        sim.run(Duration::from_millis(1));
-        let left = sim.payload_cells.len();
-        bar(&mut sim);
-        sim.offer();
-        sim.run_s(1);
-        assert_eq!(sim.payload_cells.len(), left, "bar {number} under {timing:?}");
-    }
+fn a_lost_cell_is_asked_after_before_its_circuit_seems_silent() {
+    let mut sim = working_with(11, |profile| profile.max_unproved = Some(1_000));
+    sim.last_mile.0 = 0.01;
+    sim.load(300, 10.0);
+    let lost = sim.history().values().filter(|trip| trip.counted.is_some()).count();
+    let comebacks = sim.events.iter().filter(|(_, event)| matches!(event, Event::Ready(_))).count();
+    assert!(lost > 40 && comebacks < 10, "{lost} were lost, and she was ready anew {comebacks} times");
 }
