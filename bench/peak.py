@@ -7,6 +7,7 @@ For a baseline, give an earlier release as --alibi and this one as --written-by.
 
 import argparse
 import contextlib
+import csv
 import json
 import multiprocessing
 import os
@@ -124,11 +125,20 @@ def figures(row: str, run: Path, began_s: float | None) -> dict[str, object]:
     return found
 
 
+def drop_column(table: Path, name: str) -> None:
+    with table.open(encoding="utf-8", newline="") as file:
+        rows = list(csv.reader(file))
+    with table.open("w", encoding="utf-8", newline="") as file:
+        csv.writer(file).writerows([cell for cell, head in zip(row, rows[0], strict=True) if head != name] for row in rows)
+
+
 def write_world(options: argparse.Namespace, world_options: list[str], world: Path) -> None:
     name = "peak" if options.row in ("calm", "steal") else f"peak-{options.row}"
     scale = options.scale * (0.1 if options.row == "deaths" else 1)
     command = [options.written_by or options.alibi, "lab", "world", name, f"--scale={scale}", *world_options]
     subprocess.run([*command, "--out", world], check=True, stdout=sys.stderr)
+    if options.written_by and "--uploads" not in world_options:
+        drop_column(world / "clients.csv", "uploads")
     if options.warmup_s is not None:
         settings = world / "world.toml"
         text = re.sub(r"(?m)^warmup_s = .*", f"warmup_s = {options.warmup_s}", settings.read_text(encoding="utf-8"))
