@@ -725,3 +725,55 @@ Other changed tests were read, and not run.
 - `suspended.py`, `hosts.py`, the `clients` world, one or six witnesses, and the long faults that commands must work through, which need quiet cores.
 - Holds with dates, prunes under a wrong date, `change-keys`, the pages, and NOT KNOWN after a loss. `two_keys.py` and `keeping.py` were not shown to fail on a broken product.
 - Few messages met a lasting diversion, so the rule that one raises an alert had only three cases.
+
+## The check of 0.9.0's new brakes, schedule and outbox
+
+It ran once, on a development build of `79e53009`, on seven cores of a machine whose load was 45 to 185. Later changes to the client were read only where they changed tests, and not run.
+**It found no false proof, no loss and no wrong answer.** No step of any script was replaced. The scripts of the rows marked † are not in this repository.
+
+| Run | Seeds | Size |
+|---|---|---|
+| † Every command, over five sites | 1251 | 148 faults, 971 commands, 6,796 receipts. All 88 rules held. |
+| The lab, with the judge and `lab_run.py`. Every client on `echo`: `hostile` with and without uploads, `replicas`, `flicker`, `clients`, `peak-burst`, `surge-3x`. Mixed: `stages`, and `hostile` with uploads. | 1201 to 1209 | 184,229 sent; 3,157 detoured, none Proved |
+| † Busy `echo` senders who are diverted and then killed, in the lab | 1321 | 48 kills, 10,966 sent; 54 detoured, none Proved |
+| † Outboxes that send side by side, under the faults of `stored.py` | 1231 | 58 kills and signals, 14 faults. All 438 items came once and whole, and their certificates verified. |
+| † A proxy under `echo` with five connections, diverted beside a desk | 1241 | 12 diversions, half ended by a kill. Each raised an alert. No write that followed a late reply arrived. |
+| The black box, with three instances; and with old disks | 1221, 1225 | 63 faults and 1,409 sends; a group went back 3 times, in 1,835 sends |
+| `stored.py`, `two_keys.py`, `streams.py` | 1222 to 1224 | Called stored 250 times; 165 items; 3,680 connections whole and 23 reset |
+
+### Late verdicts and gathered claims
+
+In the simulator, 16 senders on `echo` sent 2 to 25 messages a second, with counts of 0, 1, 3 and the default. They were diverted in a calm, just after a queue, or after a queue and 0.3 to 1.5 s before a kill. Each world ran on seeds 1301 to 1316.
+
+| | Before these changes | After |
+|---|---|---|
+| With no kill: circuits that passed their count, and those with payload after the reply that passed it | 284, 0 | 255, 0 |
+| Diverted senders, and those with no alert | 491, 0 | 474, 0 |
+| The latest alert | 8.5 s | 8.5 s |
+| From an Unproved verdict to its receipt, median, in a calm and after a queue | 0.25, 0.19 s | 0.52, 0.37 s |
+| With kills: Unproved verdicts that never got a receipt | 108 of 1,704 | **279 of 1,370** |
+| Sessions that had judged a detour, and left no receipt of any | 41 of 614 | 57 of 545 |
+
+So P3 and P6 hold as written: none of those was called saved. Only two verdicts came over 0.4 s after their replies, and neither was of a detour.
+But a kill now loses three times the share of Unproved claims, and with them their alerts. On real processes it lost 15 of 91. Alerts are promised for every Unproved round trip, and their limits do not name a kill.
+
+### The cases of earlier bugs
+
+Of 19 on proofs, answers, outages, delays and regressions, 18 passed. Both of these are the same in the build from before these changes.
+
+- `outages/rolling-reboot` failed, twice in two runs: a rebooted anchor's proved disc was 156 to 808 km too wide, so `status` kept failing. The busy machine is the likely cause, but no quiet run shows it.
+- `regressions/replaced-network-passes-audit` passes only since its audit is interrupted after 60 s. It does not show that the audit fails.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| No passing queue of 3,001 costs a circuit; 45 more storms under `echo`; the planner's pick from every bureau | Stricter |
+| A sender who "sent nothing" in a diversion may have a lost round trip that was judged before it, and no route of hers may take a turn | As strict. The old rule was wrong on seed 1090, where no payload was diverted. |
+| A second film waits behind the first; a relay's waits are within a quarter of their means | As strict, for the new behaviour |
+| The test of many rests lets waiting pieces leave before it spoils four | The same assertions, on a gentler load |
+| After a restore, an audit finds no pruned receipt at once, and `retention show` within 60 s | Stricter on what can be read, and looser on what `retention show` says meanwhile |
+| `verify` fails on a retired key, and passes with `--trust-retired` | As strict, for behaviour that differs from 0.8.0's manual |
+| The test of the reserve for probes went with the reserve | Looser: the budget has no unit test of its size or its rate. |
+
+Not checked: full scale, a release build, power loss, `routes.py`, the `churn` and `rewind` worlds, and the scripts of the promise check that are not named above.
