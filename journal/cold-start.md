@@ -46,7 +46,22 @@ The changes within a row were not timed apart. The simulator ran 3,000 of the cl
 
 ## What is left
 
-On a new seed, [two runs of three collapsed again](../docs/performance.md#the-peak-hour), in another place. Round trips were Proved, but their receipts took up to a minute to save.
+Seed 4127 was new. That build and 0.8.0 ran in turn, three times each, for 50 s of a cold start and 20 of a calm day.
+
+| | 0.8.0 | Early 0.9.0 |
+|---|---|---|
+| Cold start, in time a second | 8; 3; 4 | **365; 10,287; 151** |
+| From 25 to 30 s | 0; 0; 0 | **0; 8,370; 0** |
+| Proved and saved at any time, in % of offers | 0.3; 0.2; 0.3 | 12.0; 35.8; 10.4 |
+| Reply to saved in s at p99 | 35; 38; 35 | **56**; 7; **53** |
+| Refused as `NoPlanner`, or now `PlannersBusy`, in % | 64; 66; 64 | 41; 18; 37 |
+| Calm day, in time a second | 18,547; 16,283; 21,264 | 20,011; 18,691; 19,467 |
+| In the worst 5 s | 16,782; 8,333; 19,508 | 15,733; 15,664; 17,341 |
+| Of offers, in % | 59.9; 53.0; 66.3 | 60.8; 59.1; 61.1 |
+| Of those sent, in % | 95.6; 95.1; 97.5 | 95.3; 92.1; 94.3 |
+| Reply overhead in s at p99 | **4.5; 6.1; 3.2** | **4.8; 5.9; 5.6** |
+
+Two runs of three collapsed again, in another place. Round trips were Proved, but their receipts took up to a minute to save.
 The log used 1.9 cores in those runs and 1.3 in the good one. I guessed at clients' repeats of their claims, and at the log's own first search of the borders. [It was neither](a-crowd-at-the-log.md).
 
 Even the good run held only 12,000 a second. Endpoints took 6 cores whether they carried 5,000 round trips a second or 20,000, so every other role waits for a core, and late circuits ask for more plans.

@@ -38,3 +38,36 @@ The machine was busy, and mostly not with payload. Even a calm day begins with t
 On a host that took 28% of the cores, the first build proved nothing in time in two calm runs. Disks held nobody up.
 
 The kernel's count of each thread's wait for a disk was tried first. It gave some threads the machine's whole uptime, so the report has only the machine's count.
+
+## After it
+
+`79e53009` on seed 9313, which nothing was tuned on, one run each. The host took 0.3 to 1.0 cores. It has [one budget](one-budget.md), [one schedule](one-schedule.md), [the planner's pick](the-planner-picks.md), and the mends of [the log](a-crowd-at-the-log.md) and [the endpoints](endpoints-calls.md).
+
+| | Calm | Cold | A burst | Twice the load |
+|---|---|---|---|---|
+| In time a second, and in the worst 5 s | 23,928; 22,784 | 15,694; 9,534 | 19,771; 8,163 | 22,376; 9,457 |
+| Held before it leaves, in ms: half, 90%, 99% | 0.2; 21; 371 | 0.3; 302; 6,352 | 0.3; 1,774; 9,852 | 1.0; 967; 7,255 |
+| On its way | 104; 223; 886 | 113; 430; 514 | 124; 257; 892 | 124; 239; 916 |
+| Reply to saved | 1,315; 2,013; 2,090 | 1,366; 2,028; 3,126 | 1,316; 2,023; 3,200 | 1,275; 2,055; 3,210 |
+| A client's first offer to her first receipt, in s: half, 90%, the last | 1.0; 15; 63 | 1.7; 18; 53 | 1.0; 9; 84 | 1.0; 10; 81 |
+| What took longest in the slowest 1% | Saving, 54%; held, 35% | Held, all | Held, all | Held, all |
+| Cores computing, in the kernel, and threads waiting: clients | 3.1; 0.8; 2 | 2.8; 0.7; 3 | 4.4; 1.2; 11 | 4.4; 1.0; 7 |
+| Endpoints | 2.8; 1.7; 7 | 3.0; 1.9; 11 | 2.8; 1.6; 20 | 3.0; 1.7; 19 |
+| Relays | 2.2; 2.4; 5 | 2.0; 2.0; 5 | 2.5; 2.6; 15 | 3.0; 3.1; 24 |
+| Planners | 0.4; 0.1; 0 | 1.0; 0.1; 2 | 0.7; 0.1; 4 | 0.9; 0.1; 3 |
+| The log | 0.7; 0.2; 1 | 0.7; 0.2; 1 | 0.7; 0.2; 2 | 0.7; 0.2; 2 |
+| The lab and its Earth | 3.7; 7.2; 6 | 3.7; 7.6; 5 | 3.6; 6.7; 9 | 3.4; 5.6; 10 |
+| Cores that polled for nothing, were idle, and waited for a disk | 4.2; 5.7; 0.1 | 5.5; 5.0; 0.2 | 3.6; 4.0; 0.1 | 1.6; 3.1; 0.1 |
+| The product's µs, and packets, for a Proved one | 615; 12.8 | 916; 16.1 | 777; 16.0 | 772; 17.3 |
+
+A calm day is at its limit in rate, and at three times the floor in CPU. A typical request takes 1.45 s against a limit of about 0.25, nearly all of it because claims wait for a cell to ride on.
+The best 5 s at twice the load had 34,943, which is 37% of the machine's limit.
+
+## What stands in the way
+
+- **The cold start's last clients wait, and the machine does not.** Ten cores have nothing to do, and 8.5% of offers are refused as `Busy`. The likely cause is the clients' caution after the queues of the start. That was not traced.
+- **Too much load still swings.** The Earth was over 32 ms late at p99 in both overloads, so the relays' cores fill first. The slowest offers are held for up to 10 s, and so are sent when they can no longer be in time.
+- **Clients, endpoints and relays each cost 160 to 190 µs, and their profiles are flat.** In an earlier calm run no function had over 5% of a client or an endpoint. A relay's first functions after waking had the most, which suggests cold caches and page tables.
+  A relay has 2.3 MB of private memory, of which 1.3 are the program's relocations.
+
+Giving each client thread a core of its own, in the middle of one calm run, cut their waiting from 3.0 threads to 0.8. The rate rose by 3% meanwhile, and did not fall when they were freed again, so that was not kept.
