@@ -71,3 +71,5 @@ The best 5 s at twice the load had 34,943, which is 37% of the machine's limit.
   A relay has 2.3 MB of private memory, of which 1.3 are the program's relocations.
 
 Giving each client thread a core of its own, in the middle of one calm run, cut their waiting from 3.0 threads to 0.8. The rate rose by 3% meanwhile, and did not fall when they were freed again, so that was not kept.
+
+In one calm run of `79e53009` on seed 9271 the host withheld about 2 of the 32 cores over the sitting, and only 5,003 a second were in time. Its other two had 22,843 and 23,199.
