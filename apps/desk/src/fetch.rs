@@ -157,7 +157,7 @@ impl Desk {
             );
         }
 
-        let (taker, stock) = (&Taker::new(self, out, under_way), &stock);
+        let (taker, stock) = (&Taker::new(self, shards, out, under_way), &stock);
         let mut wanted = Vec::from_iter(stock.copies.clone());
         // An item that has left the stores may still lack its certificate.
         let only_here = self.ids()?.into_iter().filter(|id| !stock.copies.contains_key(id) && taker.has(*id));

@@ -8,6 +8,7 @@ mod app;
 mod bureau;
 mod certify;
 mod desk;
+mod entitlement;
 mod fetch;
 mod folder;
 mod handing;

@@ -7,17 +7,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::Hash;
+use alibi_log::Shards;
 use alibi_parcel::{Draft, Parcel, Unopened};
 use alibi_protocol::mail::{Ask, Held, ItemId, Shelf};
 use alibi_protocol::upload::UploadId;
 use alibi_verify::Listing;
 use anyhow::Context;
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use crate::bureau::Bureau;
 use crate::desk::{ABOUT, Record, write_json};
+use crate::entitlement::Entitlement;
 use crate::remote::Remote;
 use crate::under_way::{POLL, UnderWay};
 use crate::{Desk, Item};
@@ -56,12 +59,15 @@ pub struct Taker {
     /// With none, a fetch waits for every item. Otherwise it waits until this time.
     under_way: Option<(UnderWay, Instant)>,
     downloads: Arc<Semaphore>,
+    entitlement: Arc<Entitlement>,
 }
 
 impl Taker {
-    pub fn new(desk: &Desk, out: &Path, under_way: Option<UnderWay>) -> Self {
+    pub fn new(desk: &Desk, shards: &Shards, out: &Path, under_way: Option<UnderWay>) -> Self {
         let under_way = under_way.map(|it| (it, Instant::now() + LONG));
-        Self { desk: desk.clone(), out: out.into(), under_way, downloads: Arc::new(Semaphore::new(DOWNLOADS_AT_ONCE)) }
+        let (downloads, entitlement) =
+            (Semaphore::new(DOWNLOADS_AT_ONCE).into(), Entitlement::new(shards.clone()).into());
+        Self { desk: desk.clone(), out: out.into(), under_way, downloads, entitlement }
     }
 
     fn lock_name(&self, of: impl Display) -> anyhow::Result<String> {
@@ -137,6 +143,8 @@ impl Taker {
     /// Of two downloads into one folder the slower fails, and then needs only the parcel's cover.
     async fn open(&self, copy: &Stored) -> anyhow::Result<Taken> {
         let (bureau, held) = (&copy.bureau, copy.held);
+        let entitlement = self.entitlement.clone();
+        tokio::spawn(async move { entitlement.renew().await });
         let keys = bureau.keys_to(held, &self.desk.identity.public(), &copy.keys).await?;
         loop {
             let awaited = Some(self.about(held.label.id)).filter(|about| !about.exists());
@@ -171,7 +179,9 @@ impl Taker {
             write_json(&draft.path().join(Listing::FILE), &listing)?;
             parcel.unpack(&draft)?;
             write_json(&draft.path().join(ABOUT), &record.item)?;
-            draft.finish(&id.to_string()).with_context(|| self.out.join(id.to_string()).display().to_string())?;
+            draft.sync().with_context(|| self.out.display().to_string())?;
+            Handle::current().block_on(self.entitlement.check(&record.item.story))?;
+            draft.name(&id.to_string()).with_context(|| self.out.join(id.to_string()).display().to_string())?;
         }
         self.desk.keep(&record)?;
         Ok(Taken::Hers { item: record.item, fetched: Some(record.fetched), is_new })

@@ -45,8 +45,12 @@ impl Draft {
         self.folder.path()
     }
 
-    /// Puts all of it on disk, and then gives it this name. That fails if the name is of anything but an empty folder.
     pub fn finish(self, name: &str) -> io::Result<PathBuf> {
+        self.sync().and_then(|()| self.name(name))
+    }
+
+    /// Puts all of it on disk.
+    pub fn sync(&self) -> io::Result<()> {
         let (mut all, mut unlisted) = (Vec::new(), vec![self.path().to_owned()]);
         while let Some(folder) = unlisted.pop() {
             for entry in fs::read_dir(&folder)? {
@@ -60,7 +64,11 @@ impl Draft {
             let syncers =
                 Vec::from_iter(shares.map(|share| scope.spawn(|| share.iter().try_for_each(|path| sync(path)))));
             syncers.into_iter().try_for_each(|syncer| syncer.join().expect("it does not panic"))
-        })?;
+        })
+    }
+
+    /// For one that is on disk. It fails if the name is of anything but an empty folder.
+    pub fn name(self, name: &str) -> io::Result<PathBuf> {
         let place = self.path().with_file_name(name);
         fs::rename(self.path(), &place)?;
         // What is reported as failed must not stay.

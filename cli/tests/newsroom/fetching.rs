@@ -211,3 +211,22 @@ fn a_damaged_memory_hides_no_missing_item_that_the_log_has_pruned() {
     assert_eq!(before, missing);
     assert_eq!(after, before);
 }
+
+#[test]
+fn an_item_that_she_had_downloaded_is_not_opened_once_she_has_lost_its_story() {
+    let room = Newsroom::start();
+    let item = room.seal("--message news");
+    room.tend_outbox();
+    // A fetch waits for this lock when it has read an item's cover, which is all of a short one.
+    fs::create_dir(room.path("items")).unwrap();
+    let lock = File::open(room.path("items")).unwrap();
+    lock.lock().unwrap();
+    let mut fetch = Running::start(&mut room.network.command(&["desk", "fetch", "--home", "edna", "--out", "items"]));
+    let waiter = format!("-> FLOCK  ADVISORY  WRITE {} ", fetch.child.id());
+    eventually("it waits", || fs::read_to_string("/proc/locks").unwrap().find(&waiter).ok_or(()));
+    room.run("admin stories edna --story mine").ok();
+    std::thread::sleep(Duration::from_secs(1));
+    drop(lock);
+    assert_eq!(fetch.child.wait().unwrap().code(), Some(1));
+    assert!(files_under(&room.path("items")).is_empty(), "{item}");
+}
