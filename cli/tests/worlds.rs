@@ -123,16 +123,17 @@ fn a_moved_endpoint_proves_only_in_a_disc_that_holds_it() {
     holds_in("demo", &moved_endpoint(0.0), &["/proved_saved_by_second/7"]);
 }
 
-/// Its new disc leaves about 2 ms to spare, so with some draws of the links nobody proves again.
+/// Its new disc is centred on Paris, and leaves only a few milliseconds to spare.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_moved_endpoint_proves_again_although_little_time_is_to_spare() {
-    let proves_again = |seed| {
+fn a_moved_endpoint_proves_again_although_little_time_is_to_spare() {
+    for seed in 0..16 {
         let mut world = moved_endpoint(0.0);
         world.settings.seed = seed;
-        simulate(&world, "")["proved_saved_by_second"][7].as_u64() > Some(0)
-    };
-    assert!([3, 11, 12, 15, 28].into_iter().all(proves_again), "a known issue");
+        let report = simulate(&world, "");
+        let [proved, offered] =
+            ["proved_saved", "offered"].map(|it| report[format!("{it}_by_second")][7].as_u64().unwrap());
+        assert!(broken(&report).is_empty() && 4 * proved > offered, "seed {seed}: {proved} of {offered}");
+    }
 }
 
 /// With this delay no anchor answers it sooner than light would allow from Paris. Its new disc reaches China.

@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 
 use alibi_proof::Point;
+use alibi_records::snapshot::Entry;
 
 use super::pairs::Pairs;
 use super::recent::Recent;
@@ -34,21 +35,42 @@ const NOTABLE_US: f32 = 500.0;
 const FORGET_AFTER_S: u32 = 1800;
 const FORGET_EVERY_S: u32 = 120;
 
+/// An anchor whose proved disc is wider than this may be in another town than the disc's centre.
+const ADRIFT_M: u32 = 150_000;
+
 /// A cell of one degree each way. Its hosts are assumed to share their routes to another area.
+///
+/// The centre of a proved disc is where another anchor was surveyed. So an anchor with a wide one is *adrift*: it has an
+/// area to itself, and its times say nothing of anyone else's. See `journal/moved-anchors.md`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Area(i16, i16);
+pub struct Area {
+    lat: i8,
+    lon: i16,
+    /// Tells apart the anchors that are adrift from there. It is zero for all else.
+    adrift: u8,
+}
 
 impl From<Point> for Area {
     fn from(point: Point) -> Self {
-        Self(point.lat().floor() as i16, point.lon().floor() as i16)
+        Self { lat: point.lat().floor() as i8, lon: point.lon().floor() as i16, adrift: 0 }
     }
 }
 
 impl Area {
     pub(crate) fn middle(self) -> Point {
         let middle = |degrees: i16, most: f64| (f64::from(degrees) + 0.5).min(most);
-        Point::from_degrees(middle(self.0, 90.0), middle(self.1, 180.0)).expect("it is on the map")
+        Point::from_degrees(middle(self.lat.into(), 90.0), middle(self.lon, 180.0)).expect("it is on the map")
     }
+
+    pub(crate) fn is_adrift(self) -> bool {
+        self.adrift > 0
+    }
+}
+
+/// What sets a node's area apart, if it is adrift. Otherwise it is zero.
+pub(crate) fn adrift(entry: &Entry) -> u8 {
+    let is_adrift = entry.root().and(entry.surveyed()).is_some_and(|disc| disc.radius_m > ADRIFT_M);
+    if is_adrift { entry.key.0[0].max(1) } else { 0 }
 }
 
 /// A point, made ready for measuring many distances.
@@ -65,6 +87,11 @@ impl From<Point> for Spot {
 }
 
 impl Spot {
+    /// The same spot, in the area that [`adrift`] gives it.
+    pub fn set_apart(self, adrift: u8) -> Self {
+        Self { area: Area { adrift, ..self.area }, ..self }
+    }
+
     /// The RTT of a straight fibre to another spot.
     pub fn floor_us(&self, other: &Self) -> f32 {
         floor_us(self.chord_squared(other))
@@ -124,6 +151,8 @@ pub(crate) enum Outlook {
 /// The most trusted first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Source {
+    /// A surveyor's time from or to an anchor that is adrift, which may be far from what the distance suggests.
+    Adrift,
     /// A surveyor's time to another anchor.
     Anchors,
     /// Its time to a volunteer.
@@ -169,7 +198,7 @@ impl Link {
     pub fn rtts_us(self, floor_us: f32, usual_us @ [lucky_us, hopeful_us, slow_us]: [f32; 3]) -> [f32; 3] {
         let [least_us, steady_us] = self.paces.map(|pace| pace * (floor_us + OVERHEAD_US) + self.jitter_us);
         // The volunteer that answered may only claim to be there, and must not close the area to everyone else.
-        let doubted = |from_us: f32| self.source != Source::Anchors && least_us > from_us;
+        let doubted = |from_us: f32| self.source > Source::Anchors && least_us > from_us;
         [
             if doubted(slow_us) { lucky_us } else { least_us },
             if doubted(slowest(usual_us)) { hopeful_us } else { least_us },
@@ -227,7 +256,10 @@ impl Links {
     /// gets a sample from each of their relays.
     pub fn measure(&mut self, from: &Spot, to: &Spot, rtt_us: f32, source: Source, at_s: u32) -> bool {
         let span_us = from.floor_us(to) + OVERHEAD_US;
-        if rtt_us < LEAST_PACE * span_us - 2.0 * OVERHEAD_US {
+        let is_adrift = from.area.is_adrift() || to.area.is_adrift();
+        let least_us = if is_adrift { 0.0 } else { LEAST_PACE * span_us };
+        let source = if is_adrift && source != Source::Clients { Source::Adrift } else { source };
+        if rtt_us < least_us - 2.0 * OVERHEAD_US {
             return false;
         }
         let unmeasured =
@@ -241,7 +273,7 @@ impl Links {
         if source == Source::Anchors && !link.paces.is_empty() {
             self.spread.step(rtt_us - link.paces.least_of(1) * span_us);
         }
-        link.paces.push((rtt_us / span_us).max(LEAST_PACE * (1.0 - OVERHEAD_US / span_us)));
+        link.paces.push(rtt_us.max(least_us - LEAST_PACE * OVERHEAD_US).max(0.0) / span_us);
         let pace = link.paces.steady();
         let is_due =
             link.written.is_none_or(|(then_s, then)| then_s < at_s || (pace - then).abs() * span_us > NOTABLE_US);
@@ -254,7 +286,7 @@ impl Links {
         let forgot = self.measured.remove_if(|link| link.at_s + FORGET_AFTER_S <= now_s - now_s % FORGET_EVERY_S);
         let mut by_band: [Vec<f32>; BANDS] = Default::default();
         // Clients measure only links that looked promising, which would bias the fit.
-        for link in self.measured.values().filter(|link| link.source != Source::Clients) {
+        for link in self.measured.values().filter(|link| matches!(link.source, Source::Anchors | Source::Surveyor)) {
             by_band[usize::from(link.band)].push(link.paces.steady());
         }
         let fits = by_band.map(|mut paces| (paces.len() >= FEWEST_TO_FIT).then(|| quantiles(&mut paces)));

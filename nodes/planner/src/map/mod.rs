@@ -103,7 +103,7 @@ impl Map {
             Kind::Landmark { .. } => drop(self.landmarks.insert(id)),
             Kind::Endpoint { .. } => drop(self.endpoints.insert(id)),
         }
-        let place = self.places.join(entry.place(), entry.is_anchor(), &self.links);
+        let place = self.places.join(entry.place(), entry.is_anchor(), links::adrift(entry), &self.links);
         self.outdate_tables(entry.is_anchor() || self.places.all()[place].relays == 1);
         let mut node = Node::new(entry.clone(), self.places.all()[place].spot, place);
         (node.blame, node.reported_s) = (blame, self.listening.now_s);
@@ -161,7 +161,7 @@ impl Map {
                 Heard::Near { rtt_us, load } => {
                     // A volunteer that is alone in its area sets that link's time, so its delay counts as the link's.
                     let [.., link_us] = self.links.rtts_us(&from, &to);
-                    node.answered(rtt_us as f32 - link_us, load);
+                    node.answered((!from.area.is_adrift()).then_some(rtt_us as f32 - link_us), load);
                     (rtt_us as f32, !node.is_crowded())
                 }
             };

@@ -125,12 +125,11 @@ impl Node {
         RelayId::from(&self.entry.key)
     }
 
-    pub fn answered(&mut self, late_us: f32, load: u32) {
+    /// Only a surveyor whose own place is known can say how late it was.
+    pub fn answered(&mut self, late_us: Option<f32>, load: u32) {
         self.load = load as f32;
         self.expected_wait_us = wait_us(self.load, self.entry.capacity.max(1) as f32);
-        if planted(Fault::ClaimedPositions) {
-            return self.derive();
-        }
+        let Some(late_us) = late_us.filter(|_| !planted(Fault::ClaimedPositions)) else { return self.derive() };
         self.lateness_us.push(late_us);
         if !self.is_crowded() {
             self.idle_lateness_us.push(late_us);

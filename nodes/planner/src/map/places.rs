@@ -20,7 +20,8 @@ const VOLUNTEERS_PLACES: usize = 1792;
 const EXACT_PLACES: usize = 1280;
 const FARTHEST_JOINED_US: f32 = 1_000.0;
 
-type Cell = (i16, i16);
+/// Its latitude and longitude, and what sets apart an anchor that is adrift from there.
+type Cell = (i16, i16, u8);
 
 #[derive(Debug)]
 pub(crate) struct Place {
@@ -87,9 +88,9 @@ impl Places {
     }
 
     /// Counts a relay in, and returns its place.
-    pub fn join(&mut self, point: Point, is_landmark: bool, links: &Links) -> usize {
+    pub fn join(&mut self, point: Point, is_landmark: bool, adrift: u8, links: &Links) -> usize {
         let cell = |degrees: f64, most: f64| (degrees.min(most - 1e-6) * CELLS_PER_DEGREE).floor() as i16;
-        let cell = (cell(point.lat(), 90.0), cell(point.lon(), 180.0));
+        let cell = (cell(point.lat(), 90.0), cell(point.lon(), 180.0), adrift);
         let number = self.by_cell.get(&cell).copied().or_else(|| self.stand_in(&point.into(), is_landmark));
         let number = number.unwrap_or_else(|| self.open(cell, links));
         self.all[number].relays += 1;
@@ -158,8 +159,8 @@ impl Places {
     /// The place that must do for a spot that has none of its own, if there is too little room for another.
     fn stand_in(&self, spot: &Spot, is_landmark: bool) -> Option<usize> {
         let past = self.by_cell.len().checked_sub(if is_landmark { MOST_PLACES } else { EXACT_PLACES })?;
-        let nearest =
-            self.by_cell.values().copied().min_by_key(|&number| (spot.nearness(&self.all[number].spot), number))?;
+        let placed = self.by_cell.values().copied().filter(|&number| !self.all[number].spot.area.is_adrift());
+        let nearest = placed.min_by_key(|&number| (spot.nearness(&self.all[number].spot), number))?;
         let fullness = past as f32 / (VOLUNTEERS_PLACES - EXACT_PLACES) as f32;
         let is_near = spot.floor_us(&self.all[nearest].spot) <= fullness * FARTHEST_JOINED_US;
         (is_landmark || is_near || fullness >= 1.0).then_some(nearest)
@@ -168,6 +169,7 @@ impl Places {
     fn open(&mut self, cell: Cell, links: &Links) -> usize {
         let middle = |index: i16| (f64::from(index) + 0.5) / CELLS_PER_DEGREE;
         let spot = Spot::from(Point::from_degrees(middle(cell.0), middle(cell.1)).expect("a cell is on the map"));
+        let spot = spot.set_apart(cell.2);
         let place = Place { spot, relays: 0, cell };
         let number = match self.emptied.pop() {
             Some(number) => {
@@ -207,7 +209,7 @@ mod tests {
         let (mut places, links) = (Places::default(), Links::default());
         let mut moved_us = |lat: f64, lon: f64, is_landmark| {
             let point = Point::from_degrees(lat, lon).unwrap();
-            let place = places.join(point, is_landmark, &links);
+            let place = places.join(point, is_landmark, 0, &links);
             Spot::from(point).floor_us(&places.all()[place].spot)
         };
         for town in 0..3_000 {
