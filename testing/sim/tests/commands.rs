@@ -126,6 +126,8 @@ fn a_new_command_is_not_kept_five_seconds_by_a_shard_that_is_down() {
 
 #[test]
 fn with_no_fault_a_new_command_is_not_kept() {
-    let waits = waits(&world(0, Action::Start(Node::Instance(0, 0)), FAULT_AT_S), FAULT_AT_S);
-    assert!(waits.iter().all(|[left, _]| *left < UNHINDERED), "{waits:?}");
+    for seed in 0..32 {
+        let waits = waits(&world(seed, Action::Start(Node::Instance(0, 0)), FAULT_AT_S), FAULT_AT_S);
+        assert!(waits.iter().all(|[left, _]| *left < UNHINDERED), "seed {seed}: {waits:?}");
+    }
 }

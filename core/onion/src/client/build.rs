@@ -40,7 +40,7 @@ pub struct Builder {
     started: Stamp,
     last_left: Stamp,
     attempts: u8,
-    /// `None` if it carries no payload.
+    /// `None` if it carries no payload, or it is too late for early cells.
     early: Option<early::Sender>,
     /// The backward cells that the next early cells are to make room for.
     pub answer_cells: u8,
@@ -156,6 +156,9 @@ impl Builder {
             return Err(Ending::Hop { hop: layers.len().min(self.relays), cause: Cause::Silent });
         }
         self.ready |= now >= self.due;
+        // A hop takes none after her first ordinary cell, which would overtake one that left just before the answer came.
+        let is_late = self.attempts > 0 && self.last_left + self.patience / 3 < now;
+        self.early.take_if(|_| is_late && self.answer_cells == 0);
         Ok(())
     }
 
