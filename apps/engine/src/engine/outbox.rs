@@ -40,6 +40,8 @@ const LEEWAY: Duration = Duration::from_millis(250);
 const PROMPT: (Duration, usize) = (Duration::from_millis(50), 2);
 /// After a queue packets are scarce, so a run may leave this much later, and she may be told this much later. See `journal/riding.md`.
 const THRIFT: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(1_200)];
+/// So many runs of Unproved round trips fit one cell, and count as one run.
+const RUNS_A_CELL: usize = 6;
 /// How long saving is expected to take, until it has been timed.
 const FIRST_SAVING: Duration = Duration::from_millis(300);
 /// The most runs that may await the log's answer at once, beside those that her claims would fill.
@@ -74,11 +76,9 @@ struct Draft {
     held: Duration,
 }
 
-impl Draft {
-    /// An Unproved round trip is what an editor most needs to see, and the machine may not last.
-    fn is_urgent(&self) -> bool {
-        self.marks.iter().any(|mark| mark.counted)
-    }
+/// An Unproved round trip is what an editor most needs to see, and the machine may not last.
+fn is_urgent(marks: &[Mark]) -> bool {
+    marks.iter().any(|mark| mark.counted)
 }
 
 struct Signed {
@@ -92,6 +92,8 @@ struct Signed {
     since: Option<Stamp>,
     /// `None` if neither it nor its notice may wait.
     leisure: Option<Leisure>,
+    /// Until then it takes no cell of its own, however great her hurry.
+    shares_until: Stamp,
     /// When it first left.
     left: Option<Stamp>,
 }
@@ -105,7 +107,12 @@ struct Leisure {
 
 impl Signed {
     fn new(claim: SignedClaim, marks: Vec<Mark>) -> Self {
-        Self { claim, marks, is_inherited: false, is_refused: false, since: None, leisure: None, left: None }
+        let (since, leisure, shares_until, left) = Default::default();
+        Self { claim, marks, is_inherited: false, is_refused: false, since, leisure, shares_until, left }
+    }
+
+    fn is_urgent(&self) -> bool {
+        is_urgent(&self.marks)
     }
 
     fn is_behind(&self, now: Stamp) -> bool {
@@ -122,6 +129,8 @@ struct Flying {
     until: Stamp,
     /// Whether the endpoint has said that it no longer has it.
     is_answered: bool,
+    /// Whether it shares the cell of the run before it, and so takes no place in the window.
+    is_sharing: bool,
 }
 
 pub struct Outbox {
@@ -134,7 +143,7 @@ pub struct Outbox {
     stalls: u32,
     /// When the latest of them was counted. Runs that had left by then met the same trouble.
     stalled_at: Stamp,
-    /// When an Unproved round trip's claim was last signed.
+    /// When the latest runs with Unproved round trips were to leave.
     urged_at: Stamp,
     /// How many runs may be on their way, until it is past any limit again.
     window: usize,
@@ -247,37 +256,44 @@ impl Outbox {
             }
             _ => (gathering, self.rhythm.riding(gathering)),
         };
-        // One stall or queue spoils many round trips. The first is signed at once, and the rest share a run.
-        let (urged_at, turn_began) = (self.urged_at, turn.now);
-        let urgent_from = match chance {
-            Chance { keys_wait: true, .. } => urged_at + PROMPT.0,
-            Chance { is_thrifty: true, .. } => urged_at + THRIFT[0],
-            _ => urged_at,
-        };
+        let (urgent_from, turn_began) = (self.urged_at + PROMPT.0, turn.now);
         let window = |draft: &Draft| {
             // An offer that waited has done its gathering, but a backlog's claims still share one run.
             let gather = if chance.idle { gather.saturating_sub(draft.held) } else { gather };
             let closes = draft.since + if draft.claims.len() < MAX_CLAIMS { gather } else { Duration::ZERO };
-            match draft.is_urgent() {
+            match is_urgent(&draft.marks) {
                 // An upload's cells are full, so it is no use riding on one.
                 true if chance.keys_wait => Window { opens: urgent_from, closes: closes.min(urgent_from) },
-                true => Window::until(closes.min(urgent_from.max(turn_began))),
+                true => Window::until(turn_began),
                 false => Window { opens: draft.since + gather.saturating_sub(riding), closes },
             }
         };
         while let Some(index) = self.drafts.iter().position(|draft| window(draft).is_due(chance.ride, turn)) {
             // It joins no waiting run: an old disk could send that one too, and the log knows a retry only by its run.
             let draft = self.drafts.remove(index);
-            if draft.is_urgent() {
-                self.urged_at = turn.now;
-            }
-            let told_within = if draft.is_urgent() { Duration::ZERO } else { TOLD_WITHIN.saturating_sub(draft.held) };
-            let leisure = Some(Leisure { leaves_by: window(&draft).closes, told_by: draft.since + told_within });
-            self.queue(Signed { leisure, ..Signed::new(SignedClaim::of(identity, draft.claims), draft.marks) }, turn);
+            let (shares_until, told_within) = match is_urgent(&draft.marks) {
+                true => (self.urge(chance, turn.now), Duration::ZERO),
+                false => (Stamp::default(), TOLD_WITHIN.saturating_sub(draft.held)),
+            };
+            let leaves_by = window(&draft).closes.max(shares_until);
+            let leisure = Some(Leisure { leaves_by, told_by: draft.since + told_within });
+            let signed = Signed::new(SignedClaim::of(identity, draft.claims), draft.marks);
+            self.queue(Signed { leisure, shares_until, ..signed }, turn);
         }
         if chance.closing {
-            self.queued.iter_mut().for_each(|signed| signed.leisure = None);
+            self.queued.iter_mut().for_each(|signed| (signed.leisure, signed.shares_until) = Default::default());
         }
+    }
+
+    /// When a run with an Unproved round trip is to leave. One queue spoils many. Each is signed at once, so that a kill does
+    /// not lose it, but only the first leaves at once, and the rest share a cell.
+    fn urge(&mut self, chance: Chance, now: Stamp) -> Stamp {
+        if !chance.is_thrifty || chance.keys_wait {
+            self.urged_at = now;
+        } else if self.urged_at < now {
+            self.urged_at = now.max(self.urged_at + THRIFT[0]);
+        }
+        self.urged_at
     }
 
     /// Sends an opening ahead of all else. It stays off the disk: while it is unsaved, no payload rests on it.
@@ -341,24 +357,28 @@ impl Outbox {
             (circuit.ride(turn.now), turn.now, self.rhythm.sends_on(turn.now) && self.stalls == 0);
         let thrift = if traffic.queues.has_met_one(now) { THRIFT } else { [Duration::ZERO; 2] };
         let leisure = |signed: &Signed| signed.leisure.filter(|_| is_unhurried);
-        let leaves_by = self.queued.iter().map(|signed| leisure(signed).map_or(now, |it| it.leaves_by + thrift[0]));
-        let window = Window::until(leaves_by.min().unwrap_or(now));
+        let leaves_by = |it: &Signed| leisure(it).map_or(now.max(it.shares_until), |it| it.leaves_by + thrift[0]);
+        let window = Window::until(self.queued.iter().map(leaves_by).min().unwrap_or(now));
         if !window.is_due(ride, turn) {
             return;
         }
         let (before, most) = (self.flying.len(), self.window.min(WINDOW + self.claims / MAX_CLAIMS));
-        let wait = window.wait(ride, now);
+        let (wait, mut carried, mut room) = (window.wait(ride, now), circuit.carried, 0);
         while let Some(signed) = self.queued.pop_front_if(|signed| {
-            let is_shift = matches!(signed.claim.run().body, Body::Shift(_));
-            self.flying.len() < most
-                && (ride.is_leaving() && self.flying.len() == before || is_shift || traffic.budget.take_for_claim(turn))
+            let is_free =
+                ride.is_leaving() && self.flying.len() == before || matches!(signed.claim.run().body, Body::Shift(_));
+            room > 0 && signed.is_urgent()
+                || self.flying.iter().filter(|it| !it.is_sharing).count() < most
+                    && (is_free || traffic.budget.take_for_claim(turn))
         }) {
-            let sealed = signed.claim.context();
+            let (sealed, is_sharing) = (signed.claim.context(), room > 0 && signed.is_urgent());
+            room = if is_sharing { room - 1 } else { (RUNS_A_CELL - 1) * usize::from(signed.is_urgent()) };
+            let is_known = [circuit.carried, carried.replace(sealed.hash())].contains(&Some(sealed.hash()));
             let arrives = now + wait / 2 + circuit.rtt();
             let notice_within = leisure(&signed)
                 .map_or(Duration::ZERO, |it| (it.told_by + thrift[1]).at_least_since(arrives).max(LEEWAY));
             let claims = Claims {
-                context: (circuit.carried != Some(sealed.hash())).then(|| Box::new(sealed.context().clone())),
+                context: (!is_known).then(|| Box::new(sealed.context().clone())),
                 run: signed.claim.run().clone(),
                 notice_within_ms: short_ms(notice_within),
             };
@@ -374,6 +394,7 @@ impl Outbox {
                 lingering,
                 until,
                 is_answered: false,
+                is_sharing,
             });
         }
     }

@@ -1,13 +1,16 @@
 //! What claims and `echo` cost in packets, and how long they may wait to cost less.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use alibi_proof::Timing;
+use alibi_proof::{Timing, Verdict};
+use alibi_prover::SignedClaim;
 
 use super::history::Trip;
-use super::sim::{CLIENT, Sim};
+use super::sim::{CLIENT, ENDPOINT, Sim};
 use super::{RTT, working, working_with};
 use crate::Event;
+use crate::slot::Slot;
 
 fn echoed(seed: u64, max_unproved: Option<u32>) -> Sim {
     working_with(seed, |profile| (profile.timing, profile.max_unproved) = (Timing::Echo, max_unproved))
@@ -105,4 +108,33 @@ fn a_lost_cell_is_asked_after_before_its_circuit_seems_silent() {
     let lost = sim.history().values().filter(|trip| trip.counted.is_some()).count();
     let comebacks = sim.events.iter().filter(|(_, event)| matches!(event, Event::Ready(_))).count();
     assert!(lost > 40 && comebacks < 10, "{lost} were lost, and she was ready anew {comebacks} times");
+}
+
+/// A diversion looks like a queue at first.
+#[test]
+fn after_a_queue_each_unproved_claim_is_kept_at_once_and_they_share_cells() {
+    let (mut unproved, mut cells) = (0, 0);
+    for seed in 0..20 {
+        let mut sim = working_with(seed, |profile| profile.max_unproved = Some(1_000));
+        sim.load(10, 40.0);
+        let first = sim.offer();
+        sim.slow = Some((ENDPOINT, 100..=400));
+        (0..20).for_each(|_| _ = (sim.offer(), sim.run(Duration::from_millis(2))));
+        let mut moments = BTreeSet::new();
+        for _ in 0..400 {
+            sim.run(Duration::from_millis(10));
+            let runs = sim.disk.iter().filter(|(slot, _)| matches!(slot, Slot::Run(_)));
+            let kept = runs.flat_map(|(_, run)| SignedClaim::restore(run).unwrap().run().claims().to_vec());
+            let kept = BTreeSet::from_iter(kept.map(|claim| claim.seq));
+            for (_, event) in &sim.events {
+                if let Event::Ended { id, verdict: Verdict::Unproved(_), .. } = event {
+                    assert!(kept.contains(&id.seq) || sim.bureau.receipts.contains_key(id), "seed {seed}: {id}");
+                }
+            }
+            moments.insert(sim.bureau.runs);
+        }
+        unproved += sim.history().range(first..).filter(|(_, trip)| trip.counted.is_some()).count();
+        cells += moments.len();
+    }
+    assert!(unproved > 200 && 2 * cells < unproved, "{unproved} claims came at {cells} moments");
 }

@@ -278,7 +278,7 @@ fn a_lone_message_waits_for_an_overload_to_pass() {
 }
 
 /// The largest share of her messages that is refused, as she speeds up and her route turns 10 ms longer each way and back.
-fn refused_for_shifts(jitter: Duration) -> f64 {
+fn refused_for_shifts(jitter: Duration, seeds: std::ops::Range<u64>) -> f64 {
     let share = |(seed, every_s)| {
         let mut sim = usual(seed);
         sim.last_mile.1 = jitter;
@@ -292,19 +292,21 @@ fn refused_for_shifts(jitter: Duration) -> f64 {
         let trips = sim.history();
         trips.values().filter(|trip| trip.refused.is_some()).count() as f64 / (trips.len() - before) as f64
     };
-    (490..494).flat_map(|seed| [(seed, 1), (seed, 6)]).map(share).fold(0.0, f64::max)
+    seeds.flat_map(|seed| [(seed, 1), (seed, 6)]).map(share).fold(0.0, f64::max)
 }
 
 #[test]
 fn small_shifts_in_delay_get_no_message_refused_of_one_that_has_sped_up() {
-    assert_eq!([0, 300].map(Duration::from_micros).map(refused_for_shifts), [0.0; 2]);
+    assert_eq!([0, 300].map(Duration::from_micros).map(|jitter| refused_for_shifts(jitter, 490..494)), [0.0; 2]);
 }
 
 /// No two answers are late by the same time, so she takes each rise for a queue of her own making.
 #[test]
 #[should_panic(expected = "a known issue")]
 fn known_issue_small_shifts_in_delay_get_few_messages_refused_on_a_link_with_jitter() {
-    assert!(refused_for_shifts(Duration::from_millis(2)) < 0.05, "a known issue");
+    // On a few seeds none is refused, by luck.
+    let is_few = |seed| refused_for_shifts(Duration::from_millis(2), seed..seed + 1) < 0.05;
+    assert!((490..550).all(is_few), "a known issue");
 }
 
 #[test]
