@@ -325,7 +325,7 @@ impl Counts {
     }
 
     /// Whether payload could still leave on a circuit after so many more Unproved round trips.
-    fn has_room_for(&self, relays: &[PublicKey], more: usize) -> bool {
+    pub fn has_room_for(&self, relays: &[PublicKey], more: usize) -> bool {
         if more == 0 || planted(Fault::PayloadAfterCount) {
             return true;
         }

@@ -338,11 +338,11 @@ fn an_hour_of_wifi_over_tcp_raises_under_one_for_each_reporter() {
     assert!(unproved > 100 && alerts.len() < 4, "{alerts:?}, beside {unproved} Unproved round trips");
 }
 
-/// A circuit that stops while her kernel holds payload is reset, so nothing can clear its last round trips.
+/// Near its count a message waits for those before it, so her kernel seldom holds any as it stops.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_hour_on_a_mobile_link_over_tcp_raises_under_one_for_each_reporter() {
-    assert!(stall_for_an_hour(0, mobile(), 1.0).1.len() < 4, "a known issue");
+fn so_does_an_hour_on_a_mobile_link_over_tcp() {
+    let (unproved, alerts) = stall_for_an_hour(0, mobile(), 1.0);
+    assert!(unproved > 500 && alerts.len() < 4, "{alerts:?}, beside {unproved} Unproved round trips");
 }
 
 /// A paused node answers her probes when it wakes, however late.

@@ -248,7 +248,7 @@ impl Driver {
 
     /// From now on, nothing goes to any bureau but this.
     pub fn keep_to(&mut self, client: ClientId, bureau: &str) {
-        self.order(client, |core, _, _| core.keep_to(bureau));
+        self.order(client, |core, now, shared| core.keep_to(bureau, now, shared));
     }
 
     /// Gives a client another address to send from.

@@ -44,12 +44,6 @@ macro_rules! errand {
 pub(super) use errand;
 
 impl Core {
-    /// From now on, nothing goes to any bureau but this.
-    pub fn keep_to(&mut self, bureau: &str) {
-        self.profile.bureaus = Bureaus::one(bureau);
-        self.list_bureaus();
-    }
-
     /// Call it whenever the contacts, her town or her policy have changed.
     pub(super) fn list_bureaus(&mut self) {
         let allowed = self.dialer.bureaus().filter(|bureau| self.profile.bureaus.allows(&bureau.name));

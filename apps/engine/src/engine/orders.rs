@@ -7,6 +7,7 @@ use alibi_base::{Private, Stamp};
 use alibi_proof::{Point, Policy};
 
 use super::state::{Core, Phase, Status};
+use crate::Bureaus;
 use crate::attempt::PATIENCE;
 use crate::slot::Slot;
 use crate::turn::{Action, DriverState, Turn};
@@ -45,6 +46,15 @@ impl Core {
                 self.session = None;
                 self.counts.new_session();
             }
+        }
+    }
+
+    /// From now on, nothing goes to any bureau but this.
+    pub fn keep_to(&mut self, bureau: &str, now: Stamp, shared: &mut DriverState) {
+        self.profile.bureaus = Bureaus::one(bureau);
+        self.list_bureaus();
+        if self.progress.goal().is_none_or(|goal| !self.is_her_bureau(goal.endpoint)) {
+            self.start_over(&mut Turn::new(now, shared));
         }
     }
 

@@ -144,10 +144,11 @@ impl Core {
         full.map_or(Ok(id), |why| Err(Refusal::OutboxFull(why)))
     }
 
-    /// The prover's word that payload may leave on a circuit that is fit.
+    /// The prover's word that payload may leave on a circuit that is fit, and ends at a bureau that she allows.
     pub(super) fn clearance(&self, circuit: &Circuit, now: Stamp) -> Option<Clearance> {
         let proving = circuit.proving.as_ref().filter(|_| circuit.health.is_fit())?;
         let (course, wire) = (&proving.course, &circuit.wire);
+        self.profile.bureaus.allows(&course.context().context().endpoint_name).then_some(())?;
         let owed = proving.flights.values().filter_map(|flight| Some(&flight.left.as_ref()?.owed));
         let (lease, session) =
             (self.leases.fresh_for(course, wire, now)?, self.session.as_ref()?.as_open(circuit.moment(now)?)?);
@@ -274,6 +275,9 @@ impl Core {
         let Some(clearance) = self.clearance(&self.circuits[id], turn.now) else {
             return Some((attempt, Cause::Busy.into()));
         };
+        if self.awaits_earlier(&self.circuits[id], &attempt, turn) {
+            return Some((attempt, Cause::Busy.into()));
+        }
         if self.asks_for_service(id, &attempt.offer.request, turn) {
             return Some((attempt, Refusal::InboxDown));
         }

@@ -10,11 +10,14 @@ use alibi_prover::{Outcome, Settled};
 use alibi_records::receipts::Link;
 
 use super::state::Core;
+use crate::attempt::Attempt;
 use crate::routing::circuit::{Circuit, Role};
 use crate::turn::Turn;
 
 /// A circuit ends if its entry's report is later than this, which leaves time for a few resends.
 const REPORT_PATIENCE: Duration = Duration::from_secs(3);
+/// A message waits for the verdicts of those before it no longer than this, and only while fewer than so many others wait.
+const VERDICT_WAIT: (Duration, usize) = (Duration::from_secs(1), 8);
 
 impl Core {
     /// Takes what the connection of a [`Wiring::Connect`](crate::Wiring) has brought, all of it and in order.
@@ -54,6 +57,18 @@ impl Core {
             let unsettled = self.circuits[id].proving.as_mut().map(|proving| std::mem::take(&mut proving.unsettled));
             unsettled.into_iter().flatten().for_each(|(trip, outcome)| self.finished(id, trip, outcome, turn));
         }
+    }
+
+    /// Whether a message is to wait, since those before it could yet stop its circuit. One that stops while her kernel holds
+    /// payload is reset, and its last round trips then raise an alert. See `journal/all-clear.md`.
+    pub(super) fn awaits_earlier(&self, circuit: &Circuit, attempt: &Attempt, turn: &mut Turn) -> bool {
+        let flights = circuit.proving.iter().flat_map(|proving| proving.flights.values());
+        let undecided = flights.filter(|flight| flight.left.as_ref().is_none_or(|left| !left.owed.is_counted()));
+        circuit.link() == Link::Tcp
+            && attempt.is_message()
+            && self.offers.waiting.len() < VERDICT_WAIT.1
+            && !self.counts.has_room_for(&circuit.relays, undecided.filter(|it| !it.attempt.is_bulk()).count())
+            && !turn.reached(attempt.since + VERDICT_WAIT.0)
     }
 
     /// The silence was her network's, so what it has taught her of relays and queues is wrong.

@@ -172,3 +172,20 @@ fn only_the_first_of_several_commands_waits_for_her_usual_instance_while_it_is_d
         assert_eq!(command(&mut sim).1, usual, "seed {seed}");
     }
 }
+
+/// As when an upload is resumed after its bureau has closed.
+#[test]
+fn once_she_keeps_to_a_bureau_that_she_does_not_know_no_payload_leaves_for_the_one_in_use() {
+    for timing in TIMINGS {
+        let mut sim = super::working_with(1, |profile| (profile.timing, profile.bureaus) = (timing, Bureaus::Any));
+        sim.load(2, 20.0);
+        sim.offer();
+        sim.core.keep_to("lyon", sim.now, &mut sim.shared);
+        let cells = sim.payload_cells.len();
+        let refused = sim.try_one().refused;
+        assert_eq!(sim.payload_cells.len(), cells);
+        assert!(matches!(refused, Some(crate::Refusal::UnknownBureau { .. })), "{refused:?}");
+        sim.core.keep_to("paris", sim.now, &mut sim.shared);
+        assert!(sim.try_one().is_proved());
+    }
+}
