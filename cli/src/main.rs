@@ -4,32 +4,38 @@
 mod output;
 
 mod commands;
+#[cfg(feature = "nodes")]
 mod scrapes;
 mod signals;
 
 use std::backtrace::Backtrace;
-use std::net::SocketAddr;
 use std::process::ExitCode;
 
 use alibi_base::{BadInput, stderr};
 use anyhow::Context;
 use clap::Parser;
-use commands::{desk, explain, inbox, lab, nodes, operator, planner, receipts, relay, reporter};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+#[cfg(feature = "nodes")]
+use commands::serving;
+use commands::{desk, explain, receipts, reporter};
 
-const WHERE_TO_START: &str = "\
+const FOR_THE_NEWSROOM: &str = "\
 Where to start:
-  To see it work  alibi demo
-  A reporter      alibi join INVITATION --at CITY --never COUNTRIES, then alibi post --story LABEL FILE
+  A reporter      alibi app, or alibi join INVITATION --at CITY --never COUNTRIES, then alibi post --story LABEL FILE
   An editor       alibi desk fetch --home FOLDER --out DIR, or alibi audit --home FOLDER --story LABEL --never COUNTRIES
-  A volunteer     alibi relay --home FOLDER --network network.toml --place CITY
+";
+const FOR_THE_NETWORK: &str = "  A volunteer     alibi relay --home FOLDER --network network.toml --place CITY
   The operator    alibi init layout.toml, then alibi status
+  To see it work  alibi demo
+";
+const EXIT_CODES: &str = "Exit codes: 0 for success, 2 for bad input, and 1 for any other failure.";
 
-Exit codes: 0 for success, 2 for bad input, and 1 for any other failure.";
+fn where_to_start() -> String {
+    format!("{FOR_THE_NEWSROOM}{}\n{EXIT_CODES}", if cfg!(feature = "nodes") { FOR_THE_NETWORK } else { "" })
+}
 
 /// An onion relay network whose round trips prove which countries they avoided.
 #[derive(Parser)]
-#[command(name = "alibi", version, after_help = WHERE_TO_START)]
+#[command(name = "alibi", version, after_help = where_to_start())]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -37,8 +43,9 @@ struct Cli {
     #[arg(long, global = true, env = "ALIBI_LOG", default_value = "info", value_name = "LEVEL", display_order = 900)]
     log_level: tracing::Level,
     /// Serve Prometheus metrics at this address
+    #[cfg(feature = "nodes")]
     #[arg(long, global = true, value_name = "IP:PORT", display_order = 901)]
-    metrics: Option<SocketAddr>,
+    metrics: Option<std::net::SocketAddr>,
 }
 
 #[derive(clap::Subcommand)]
@@ -51,18 +58,9 @@ enum Command {
     Desk(desk::Command),
     #[command(flatten)]
     Receipts(receipts::Command),
+    #[cfg(feature = "nodes")]
     #[command(flatten)]
-    Relay(relay::Command),
-    #[command(flatten)]
-    Operator(operator::Command),
-    #[command(flatten)]
-    Nodes(nodes::Command),
-    #[command(flatten)]
-    Planner(planner::Command),
-    #[command(flatten)]
-    Inbox(inbox::Command),
-    #[command(flatten)]
-    Lab(lab::Command),
+    Serving(serving::Command),
 }
 
 fn main() -> ExitCode {
@@ -70,14 +68,11 @@ fn main() -> ExitCode {
     start_logging(cli.log_level);
     abort_on_panic();
     // A command's reader may be slow, but a node that has failed must end, so that it is started again.
-    let is_node = matches!(
-        cli.command,
-        Command::Relay(_)
-            | Command::Nodes(_)
-            | Command::Planner(_)
-            | Command::Inbox(_)
-            | Command::Receipts(receipts::Command::Log { .. })
-    );
+    let is_node = match &cli.command {
+        #[cfg(feature = "nodes")]
+        Command::Serving(command) => command.is_node(),
+        _ => false,
+    };
     let printed = |code| output::outcome().map(|()| code).context("cannot write to standard output");
     let code = run(cli, is_node).and_then(printed).unwrap_or_else(|error| {
         eprintln!("alibi: {error:#}");
@@ -93,24 +88,17 @@ fn main() -> ExitCode {
 
 fn run(cli: Cli, is_node: bool) -> anyhow::Result<ExitCode> {
     signals::prepare(is_node)?;
+    #[cfg(feature = "nodes")]
     if let Some(address) = cli.metrics {
         scrapes::serve(address).with_context(|| format!("cannot serve metrics at {address}"))?;
-    }
-    if matches!(cli.command, Command::Nodes(_) | Command::Inbox(_)) {
-        let limit = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).ok();
     }
     match cli.command {
         Command::Reporter(command) => reporter::run(command),
         Command::Explain(command) => explain::run(command),
         Command::Desk(command) => desk::run(command),
         Command::Receipts(command) => receipts::run(command),
-        Command::Relay(command) => relay::run(command),
-        Command::Operator(command) => operator::run(command),
-        Command::Nodes(command) => nodes::run(command),
-        Command::Planner(command) => planner::run(command),
-        Command::Inbox(command) => inbox::run(command),
-        Command::Lab(command) => lab::run(command),
+        #[cfg(feature = "nodes")]
+        Command::Serving(command) => serving::run(command),
     }
 }
 

@@ -2,9 +2,8 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 
-use alibi_base::Home;
+use alibi_base::{Home, system};
 
 /// Holds the page's address, for her alone.
 const FILE: &str = "app.lock";
@@ -22,8 +21,8 @@ impl Seat {
     pub fn take(home: &Home) -> io::Result<Result<Self, Taken>> {
         alibi_parcel::make_folder(home.path())?;
         let path = home.path().join(FILE);
-        let file = File::options().append(true).create(true).mode(0o600).open(&path)?;
-        match file.try_lock() {
+        let file = system::open_private(File::options().write(true).create(true), &path)?;
+        match system::try_lock_readable(&file) {
             Ok(()) => file.set_len(0).map(|()| Ok(Self(file))),
             Err(TryLockError::WouldBlock) => {
                 Ok(Err(Taken { url: fs::read_to_string(path)?.strip_suffix('\n').map(String::from) }))
@@ -35,7 +34,7 @@ impl Seat {
     /// A full disk must not keep her from the page, where she can remove items. So this may fail unseen.
     pub fn note(&mut self, url: &str) {
         // A copied home may have lost its files' modes, and some file systems keep none.
-        if self.0.metadata().is_ok_and(|about| about.mode() & 0o077 == 0) {
+        if system::is_private(&self.0) {
             writeln!(self.0, "{url}").ok();
         }
     }

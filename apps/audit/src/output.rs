@@ -20,7 +20,7 @@ impl Output {
             return Err(files::blame(&path, "not a regular file"));
         }
         let folder = files::folder_of(&path);
-        let file = NamedTempFile::new_in(folder).map_err(|why| files::blame(folder, why.kind()))?;
+        let file = files::draft_beside(&path).map_err(|why| files::blame(folder, why.kind()))?;
         Ok(Self { path, file: BufWriter::with_capacity(1 << 20, file) })
     }
 
@@ -45,8 +45,7 @@ impl Output {
     pub fn finish(self) -> io::Result<PathBuf> {
         let file = self.file.into_inner()?;
         file.as_file().sync_all()?;
-        file.persist(&self.path)?;
-        std::fs::File::open(files::folder_of(&self.path))?.sync_all()?;
+        files::put_in_place(file, &self.path)?;
         Ok(self.path)
     }
 }

@@ -1,4 +1,4 @@
-//! A reporter's client on Linux: the host that gives `alibi-engine` its clocks, sockets, files and keys.
+//! A reporter's client: the host that gives `alibi-engine` its clocks, sockets, files and keys.
 //!
 //! Each module here imports only those below it.
 //!

@@ -164,7 +164,7 @@ impl Kept {
     fn unmark(&self, name: &str) -> anyhow::Result<()> {
         match fs::remove_file(self.folder.join(name)) {
             Err(why) if why.kind() == ErrorKind::NotFound => Ok(()),
-            removed => removed.and_then(|()| File::open(&self.folder)?.sync_all()),
+            removed => removed.and_then(|()| alibi_base::system::sync(&self.folder)),
         }
         .with_context(|| self.folder.display().to_string())
     }

@@ -1,6 +1,6 @@
 //! Taking an editor's [spare](alibi_records::keyholders) out of her home, and having it count.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
@@ -50,7 +50,7 @@ impl Desk {
         twice::write(&self.data.join(REPLACED), &spare.map(|it| it.key).filter(|it| *it != key.public()))?;
         twice::write(&self.apart_path(), &key.public())?;
         if own.is_some_and(|own| own.public() == key.public()) {
-            fs::remove_file(&at_home).and_then(|()| File::open(self.home.path())?.sync_all())?;
+            fs::remove_file(&at_home).and_then(|()| alibi_base::system::sync(self.home.path()))?;
         }
         self.count_spare(&connection).await.context("the spare is there, but does not count yet; run this again")?;
         Ok(Apart { key: key.public(), is_signed: spare.is_some_and(|it| it.key == key.public()) })

@@ -1,11 +1,9 @@
 //! Opening a parcel, which may be anybody's work.
 
-use std::fs::{DirBuilder, File};
 use std::io::{self, BufReader, ErrorKind, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
-use std::path::Path;
 
 use age::DecryptError;
+use alibi_base::system::{create_private, create_private_folder};
 use alibi_base::{Hash, Identity};
 use alibi_protocol::mail::lock::{TRAILER_BYTES, cover_by, lock_of};
 
@@ -73,14 +71,14 @@ impl<R: Read + Seek> Parcel<R> {
     /// Every entry is made anew and none is a link, so nothing can be written outside the draft.
     pub fn unpack(&mut self, draft: &Draft) -> Result<(), Unopened> {
         let contents = &self.cover.contents;
-        create(&draft.path().join(MESSAGE))?.write_all(contents.message.as_bytes())?;
+        create_private(draft.path().join(MESSAGE))?.write_all(contents.message.as_bytes())?;
         let folders = Vec::from_iter(contents.folders().ok_or(Unopened::Malformed)?.into_iter().map(str::to_owned));
         let listed = folders.iter().chain(contents.files().iter().map(|file| &file.path));
         let mut placer = Placer::new(draft.path(), listed.cloned());
         for folder in &folders {
-            placer.make(folder, |place| DirBuilder::new().mode(0o700).create(place))?;
+            placer.make(folder, create_private_folder)?;
         }
-        self.read_body(|path, read| read(&mut placer.make(path, |place| create(&place))?))?;
+        self.read_body(|path, read| read(&mut placer.make(path, create_private)?))?;
         Ok(placer.finish()?)
     }
 
@@ -138,10 +136,6 @@ fn sealed_cover(source: &mut (impl Read + Seek)) -> Result<(u64, Vec<u8>), Unope
     source.seek(SeekFrom::Start(place.start))?;
     source.read_exact(&mut sealed).map_err(unread)?;
     (Hash::of_parts(&[&sealed]) == hash).then_some((place.start, sealed)).ok_or(Unopened::Damaged)
-}
-
-fn create(path: &Path) -> io::Result<File> {
-    File::options().write(true).create_new(true).mode(0o600).open(path)
 }
 
 fn unread(error: io::Error) -> Unopened {

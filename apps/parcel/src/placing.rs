@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use alibi_base::files;
+use alibi_base::{files, system};
 
 use crate::FILES;
 
@@ -60,7 +60,8 @@ impl<'a> Placer<'a> {
             };
             let place = format!("{parent}/{other}");
             let is_anothers = place != path && self.listed.contains(&place);
-            match if is_anothers { Err(ErrorKind::AlreadyExists.into()) } else { create(self.root.join(&place)) } {
+            let is_free = !is_anothers && !system::is_misleading_name(&other);
+            match if is_free { create(self.root.join(&place)) } else { Err(ErrorKind::AlreadyExists.into()) } {
                 Ok(made) => {
                     self.renamed.0.extend((other != name).then(|| (path.to_owned(), place)));
                     return Ok(made);

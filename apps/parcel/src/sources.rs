@@ -3,10 +3,9 @@
 use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
-use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 
-use alibi_base::{BadInput, Home, files};
+use alibi_base::{BadInput, Home, files, system};
 
 use crate::names::{self, FILES, MAX_PATH_BYTES, name_as_text};
 use crate::pack::{Packable, Sealer, too_large};
@@ -86,7 +85,7 @@ impl Sources {
             let named = if path.file_name().is_some() { path.clone() } else { path.canonicalize().map_err(blame)? };
             let (about, before) = (path.metadata().map_err(blame)?, walk.files.len());
             let name = walk.name(named.file_name().unwrap_or_default(), &about, &mut taken);
-            walk.add(format!("{FILES}/{name}"), path, &about, about.file_type().is_fifo())?;
+            walk.add(format!("{FILES}/{name}"), path, &about, system::is_pipe(&about))?;
             if walk.files.len() == before {
                 return Err(files::blame(path, "there is no file in it"));
             }

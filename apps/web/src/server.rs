@@ -49,7 +49,9 @@ impl Server {
 /// Opens a page in her browser, if she is at a desktop. The browser is given a file that only she can read, and
 /// that leads on to the address. Dropping the result removes the file.
 pub fn show_in_browser(url: &str) -> Option<NamedTempFile> {
-    ["DISPLAY", "WAYLAND_DISPLAY"].into_iter().find_map(std::env::var_os)?;
+    if cfg!(target_os = "linux") {
+        ["DISPLAY", "WAYLAND_DISPLAY"].into_iter().find_map(std::env::var_os)?;
+    }
     let mut signpost = tempfile::Builder::new().prefix("alibi-").suffix(".html").tempfile().ok()?;
     write!(signpost, r#"<!doctype html><meta http-equiv="refresh" content="0;url={url}">"#).ok()?;
     open::that_detached(signpost.path()).ok().map(|()| signpost)

@@ -1,14 +1,12 @@
 //! `alibi desk`.
 
-use std::ffi::OsStr;
 use std::fs::File;
 use std::io::Read;
 use std::io::{Write, stdout};
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use alibi_base::system::drive_of;
 use alibi_base::{BadInput, Home, files};
 use alibi_client::Reporter;
 use alibi_desk::{Absence, Absent, Alert, Apart, App, Desk, Fetched, Handed, Report};
@@ -171,7 +169,7 @@ async fn move_spare(editor: &EditorArgs, out: &Path) -> anyhow::Result<()> {
         println!("It is a new key. It counts from your first fetch after the operator has run:");
         println!("  {}", desk.signing_command(&key));
     }
-    if out.metadata()?.dev() == editor.home.metadata()?.dev() {
+    if drive_of(out)? == drive_of(&editor.home)? {
         eprintln!(
             "That folder is on the same disk as your own. Move it off now: senders drop their copies once it counts."
         );
@@ -191,8 +189,7 @@ async fn hand_over(editor: &EditorArgs, story: &str) -> anyhow::Result<()> {
 /// A program that cannot be run must not wait for the first diversion to say so.
 fn runnable(path: &Path) -> Result<PathBuf, BadInput> {
     let blame = |why| files::blame(path, format!("{why}; --on-alert takes one program's path, without arguments"));
-    let about = path.metadata().map_err(blame)?;
-    if !about.is_file() || about.mode() & 0o111 == 0 {
+    if !alibi_base::system::is_program(path).map_err(blame)? {
         return Err(files::blame(path, "it is not a program that can be run"));
     }
     let mut start = Vec::new();
@@ -203,7 +200,7 @@ fn runnable(path: &Path) -> Result<PathBuf, BadInput> {
             return Err(files::blame(path, "it cannot be run with Windows line endings; save it with Unix ones"));
         }
         let interpreter = line.split(u8::is_ascii_whitespace).find(|word| !word.is_empty()).unwrap_or_default();
-        if !Path::new(OsStr::from_bytes(interpreter)).is_file() {
+        if !Path::new(&*String::from_utf8_lossy(interpreter)).is_file() {
             return Err(files::blame(path, "this machine lacks the program that its first line names"));
         }
     }

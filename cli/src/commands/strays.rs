@@ -1,21 +1,13 @@
 //! Words and input that may not be what their sender meant to send. Every command that sends has these guards.
 
 use std::ffi::OsStr;
-use std::fs::{File, Metadata};
-use std::io::{self, Seek, stdin};
-use std::os::fd::AsFd;
-use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use alibi_base::BadInput;
 use alibi_places::{parse_countries, possible_meanings};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::ioctl_fionread;
 
 use super::explain::PolicyArgs;
-
-/// Time for a program that has nothing for the pipe to close it.
-const PIPE_PATIENCE: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
+pub use super::input::Input;
 
 /// What stands just before each place where this word was typed. A word after `--` is taken as it is, and has none.
 pub fn words_before(word: impl AsRef<OsStr>) -> Vec<String> {
@@ -61,39 +53,4 @@ pub fn check_paths(paths: &[PathBuf], policy: &PolicyArgs) -> Result<(), BadInpu
     let doubt = doubt.or(later_area.map(|path| format!("{path:?} may be another area's file")));
     let advice = "put an option's words in quotes, give each area its own --never-area, or put -- before what you send";
     doubt.map_or(Ok(()), |doubt| Err(BadInput(format!("{doubt}, and not something to send: {advice}"))))
-}
-
-/// Standard input, for a command that will not read it. No byte is ever taken from it, since it may be feeding a loop.
-pub struct Input {
-    file: File,
-    about: Metadata,
-}
-
-impl Input {
-    pub fn look() -> io::Result<Self> {
-        let file = File::from(stdin().as_fd().try_clone_to_owned()?);
-        Ok(Self { about: file.metadata()?, file })
-    }
-
-    pub fn is_at(&self, path: &Path) -> bool {
-        path.metadata().is_ok_and(|other| (other.dev(), other.ino()) == (self.about.dev(), self.about.ino()))
-    }
-
-    /// Whether it is a pipe or socket that is not both closed and empty.
-    pub fn is_live_pipe(&self) -> io::Result<bool> {
-        if !self.about.file_type().is_fifo() && !self.about.file_type().is_socket() {
-            return Ok(false);
-        }
-        let is_silent = poll(&mut [PollFd::new(&self.file, PollFlags::IN)], Some(&PIPE_PATIENCE))? == 0;
-        Ok(is_silent || ioctl_fionread(&self.file) != Ok(0))
-    }
-
-    /// The size of a file under `/proc` says nothing.
-    pub fn is_file_with_bytes(&self) -> bool {
-        self.about.is_file() && self.file.read_at(&mut [0], 0).is_ok_and(|bytes| bytes > 0)
-    }
-
-    pub fn is_at_start(&mut self) -> io::Result<bool> {
-        Ok(self.file.stream_position()? == 0)
-    }
 }

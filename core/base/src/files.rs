@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tempfile::NamedTempFile;
 
-use crate::BadInput;
+use crate::{BadInput, system};
 
 /// What systems put on a disk by themselves, as when it is formatted or first plugged in.
 const A_DISKS_OWN: [&str; 11] = [
@@ -53,20 +54,34 @@ pub fn write_toml<T: Serialize>(path: &Path, value: &T) -> io::Result<()> {
 
 /// Replaces a file, readable by its owner only: after a crash it is wholly old or wholly new.
 pub fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    draft_for(path, bytes)?.persist(path)?;
-    File::open(folder_of(path))?.sync_all()
+    put_in_place(draft_for(path, bytes)?, path)
+}
+
+/// A file beside this path, readable by its owner only, which is removed unless it is [put in place](put_in_place).
+pub fn draft_beside(path: &Path) -> io::Result<NamedTempFile> {
+    let create = |path: &Path| system::open_private(File::options().read(true).write(true).create_new(true), path);
+    let folder = folder_of(path);
+    tempfile::Builder::new().make_in(folder, create).map_err(|why| io::Error::new(why.kind(), blame(folder, why).0))
+}
+
+/// Gives a draft that has been synced this name, for good.
+pub fn put_in_place(draft: NamedTempFile, path: &Path) -> io::Result<()> {
+    let mut draft = draft.into_temp_path();
+    system::rename(&draft, path)?;
+    draft.disable_cleanup(true);
+    system::sync(folder_of(path))
 }
 
 /// The same, but a file that is there stays as it is, even if another process made it a moment ago.
 pub fn write_if_missing(path: &Path, bytes: &[u8]) -> io::Result<()> {
     match draft_for(path, bytes)?.persist_noclobber(path) {
         Err(failed) if failed.error.kind() != io::ErrorKind::AlreadyExists => Err(failed.error),
-        _ => File::open(folder_of(path))?.sync_all(),
+        _ => system::sync(folder_of(path)),
     }
 }
 
-fn draft_for(path: &Path, bytes: &[u8]) -> io::Result<tempfile::NamedTempFile> {
-    let mut file = tempfile::NamedTempFile::new_in(folder_of(path))?;
+fn draft_for(path: &Path, bytes: &[u8]) -> io::Result<NamedTempFile> {
+    let mut file = draft_beside(path)?;
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
     Ok(file)
@@ -110,7 +125,7 @@ mod tests {
 
     #[test]
     fn text_reads_as_windows_saves_it_or_its_first_bad_line_is_named() {
-        let (file, text) = (tempfile::NamedTempFile::new().unwrap(), "Kim\r\nJos\u{e9}\r\n");
+        let (file, text) = (NamedTempFile::new().unwrap(), "Kim\r\nJos\u{e9}\r\n");
         let read = |bytes: Vec<u8>| std::fs::write(&file, bytes).map(|()| read_text(file.path())).unwrap();
         let marked = format!("\u{feff}{text}");
         for unit in [u16::to_le_bytes, u16::to_be_bytes] {

@@ -18,6 +18,7 @@ mod private;
 mod shares;
 mod stamp;
 pub mod stderr;
+pub mod system;
 pub mod version;
 pub mod wire;
 

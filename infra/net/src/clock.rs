@@ -5,7 +5,11 @@ use std::time::{Duration, SystemTime};
 
 use alibi_base::Stamp;
 use parking_lot::{Mutex, RwLock};
-use rustix::time::ClockId;
+
+use crate::system::{self, boot_and_lead_ns};
+
+/// Whether a proof may rest on these clocks. It may only where they have been tested on real machines that sleep.
+pub const MAY_TIME_PROOFS: bool = cfg!(target_os = "linux");
 
 /// The moment, on the two clocks that verdicts use.
 pub fn now() -> Stamp {
@@ -18,13 +22,7 @@ pub fn now() -> Stamp {
     }
 }
 
-/// The boot-time clock, and at least its lead over the monotonic clock. Both slew alike, so only a suspend adds to it.
-fn boot_and_lead_ns() -> (u64, i64) {
-    let (monotonic_ns, boot_ns) = (read(ClockId::Monotonic), read(ClockId::Boottime));
-    (boot_ns, boot_ns as i64 - monotonic_ns as i64)
-}
-
-/// Turns readings of that lead, each too long by the time between two clocks' readings, into a total that stands still.
+/// Turns readings of the boot-time clock's lead, each too long by the time between two clocks' readings, into a total that stands still.
 struct Suspends {
     lead_ns: AtomicI64,
     asleep_ns: AtomicU64,
@@ -34,8 +32,7 @@ struct Suspends {
 static SUSPENDS: Suspends = Suspends::new();
 
 impl Suspends {
-    /// Far less than any machine takes to sleep and wake.
-    const SHORTEST_NS: u64 = 100_000;
+    const SHORTEST_NS: u64 = system::SHORTEST_SUSPEND_NS;
     const TRIES: usize = 16;
     const UNREAD: i64 = i64::MIN;
 
@@ -80,12 +77,12 @@ pub fn raw_ns() -> u64 {
 
 /// The raw clock, whether or not the lab has stopped it.
 pub(crate) fn true_ns() -> u64 {
-    read(ClockId::MonotonicRaw)
+    system::raw_ns()
 }
 
 /// The CPU time that this thread has used.
 pub fn thread_cpu() -> Duration {
-    Duration::from_nanos(read(ClockId::ThreadCPUTime))
+    Duration::from_nanos(system::thread_cpu_ns())
 }
 
 /// Does some work on this thread, and says how much CPU time it took.
@@ -157,12 +154,6 @@ impl Skew {
 
 fn skew() -> Option<Skew> {
     SKEWED.load(Ordering::Acquire).then(|| *SKEW.read())
-}
-
-/// It asks the C library, as `std` does, so that whatever stands in for that library sets all of the clocks.
-pub(crate) fn read(clock: ClockId) -> u64 {
-    let time = nix::time::ClockId::from_raw(clock as _).now().expect("Linux has each of these clocks");
-    time.tv_sec() as u64 * 1_000_000_000 + time.tv_nsec() as u64
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@
 ///
 /// glibc keeps each thread's heap at the largest that it ever was, and allows more slack with each large buffer that it
 /// sees freed. Left alone, a node's memory would rise with each burst of work, and never fall.
-#[cfg(target_env = "gnu")]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
 #[allow(unsafe_code)]
 pub fn return_freed(reused_bytes: i32) {
     use nix::libc;
@@ -27,5 +27,5 @@ pub fn return_freed(reused_bytes: i32) {
     });
 }
 
-#[cfg(not(target_env = "gnu"))]
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
 pub fn return_freed(_: i32) {}

@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use alibi_base::{BadInput, Hash, files};
+use alibi_base::{BadInput, Hash, files, system};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt};
@@ -96,8 +95,8 @@ impl Store {
         let Some(folder) = self.folder.clone() else {
             return Ok(Ground::Server(self.bucket.iter().map(Bucket::server).collect()));
         };
-        let ask = async { timeout(PATIENCE, tokio::task::spawn_blocking(move || folder.metadata())).await };
-        Ok(Ground::FileSystem(self.caller.wait_for(ask).map_err(|_| silent())???.dev()))
+        let ask = async { timeout(PATIENCE, tokio::task::spawn_blocking(move || system::drive_of(&folder))).await };
+        Ok(Ground::FileSystem(self.caller.wait_for(ask).map_err(|_| silent())???))
     }
 
     /// That of the first of the `others` whose server has this bucket too, or else its own.

@@ -3,12 +3,8 @@
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 
-use rustix::net::{AddressFamily, SocketFlags, SocketType, ipproto, netlink, socket_with};
 use tokio::net::TcpStream;
 
-const REQUEST_BYTES: u32 = 72;
-const SOCK_DIAG_BY_FAMILY: u16 = 20;
-const NLM_F_REQUEST: u16 = 1;
 const ESTABLISHED: u8 = 1;
 const FIN_WAIT_2: u8 = 5;
 const LISTENING: u8 = 10;
@@ -81,7 +77,9 @@ impl Guests {
 
     fn judge(&self, far_end: FarEnd) -> Result<(), Stranger> {
         match far_end {
-            FarEnd::User(id) if id == rustix::process::geteuid().as_raw() || self.users.contains(&id) => Ok(()),
+            #[cfg(unix)]
+            FarEnd::User(id) if id == rustix::process::geteuid().as_raw() => Ok(()),
+            FarEnd::User(id) if self.users.contains(&id) => Ok(()),
             FarEnd::Host(ip) if self.hosts.iter().any(|host| host.to_canonical() == ip) => Ok(()),
             FarEnd::User(id) => Err(Stranger::User(id)),
             FarEnd::Host(ip) => Err(Stranger::Host(ip)),
@@ -117,7 +115,13 @@ fn look_up(own: SocketAddr, peer: SocketAddr, device: u32) -> io::Result<Option<
 }
 
 /// One socket's state, user and inode. The answer is there as soon as the question is written.
+#[cfg(target_os = "linux")]
 fn ask(own: SocketAddr, peer: SocketAddr, device: u32) -> io::Result<Option<(u8, u32, u32)>> {
+    use rustix::net::{AddressFamily, SocketFlags, SocketType, ipproto, netlink, socket_with};
+
+    const REQUEST_BYTES: u32 = 72;
+    const SOCK_DIAG_BY_FAMILY: u16 = 20;
+    const NLM_F_REQUEST: u16 = 1;
     let family = if own.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
     let padded = |address: SocketAddr| match address.ip() {
         IpAddr::V4(ip) => (u128::from(ip.to_bits()) << 96).to_be_bytes(),
@@ -149,6 +153,11 @@ fn ask(own: SocketAddr, peer: SocketAddr, device: u32) -> io::Result<Option<(u8,
     }
     let error = io::Error::from_raw_os_error(word(16).wrapping_neg() as i32);
     if error.kind() == ErrorKind::NotFound { Ok(None) } else { Err(error) }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn ask(_: SocketAddr, _: SocketAddr, _: u32) -> io::Result<Option<(u8, u32, u32)>> {
+    Err(io::Error::other("this runs only on Linux, which says whose each connection is; here any user could use it"))
 }
 
 #[cfg(test)]

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufReader, ErrorKind, Read};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use alibi_base::system::AtOffset;
 use alibi_base::{Peer, PublicKey, checksummed, codec, files};
 use alibi_records::witness::WitnessSet;
 use alibi_rpc::{Call, Node};

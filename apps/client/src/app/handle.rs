@@ -165,8 +165,10 @@ impl Client {
             !profile.contacts.volunteers.is_empty() || reporter.has_connected()?,
             Refusal::NoVolunteerKnown
         );
-        let (home, write) = (reporter.home.path(), rustix::fs::Access::WRITE_OK);
-        rustix::fs::access(home, write).with_context(|| home.display().to_string()).context(Refusal::Storage)?;
+        let home = reporter.home.path();
+        alibi_base::system::check_writable(home)
+            .with_context(|| home.display().to_string())
+            .context(Refusal::Storage)?;
         let socket = Socket::bind_everywhere(0)?;
         let mut driver = Driver::open(reporter.network.clone(), &reporter.home.data(), socket)?;
         driver.drop_contacts_if(profile.identity.public(), |list| reporter.has_replaced(list));

@@ -4,10 +4,10 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 
 use age::secrecy::SecretString;
 use age::{DecryptError, scrypt};
+use alibi_base::system::{self, AtOffset};
 use alibi_base::{BadInput, Home, Identity, codec, files};
 use anyhow::Context;
 use unicode_normalization::UnicodeNormalization;
@@ -74,18 +74,17 @@ fn replace_key(home: &Home, bytes: &[u8]) -> io::Result<()> {
     let path = home.identity_path().canonicalize()?;
     let draft_path = path.with_extension(DRAFT);
     let old = File::options().write(true).open(&path)?;
-    let mut draft = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft_path)?;
+    let mut draft = system::open_private(File::options().write(true).create(true).truncate(true), &draft_path)?;
     draft.write_all(bytes).and_then(|()| draft.sync_all())?;
-    fs::rename(draft_path, &path)?;
-    File::open(files::folder_of(&path))?.sync_all()?;
+    system::rename(draft_path, &path)?;
+    system::sync(files::folder_of(&path))?;
     wipe(&old)
 }
 
 /// A file that still has a name is part of a backup, and is left as it is.
 fn wipe(old: &File) -> io::Result<()> {
-    let about = old.metadata()?;
-    if about.nlink() == 0 {
-        old.write_all_at(&vec![0; about.len() as usize], 0).and_then(|()| old.sync_all())?;
+    if system::link_count(old)? == 0 {
+        old.write_all_at(&vec![0; old.metadata()?.len() as usize], 0).and_then(|()| old.sync_all())?;
     }
     Ok(())
 }

@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 use std::fs::File;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -276,8 +275,7 @@ impl Reporter {
 }
 
 pub(crate) fn make_folder(home: &Home) -> anyhow::Result<()> {
-    let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(home.path());
-    made.with_context(|| home.path().display().to_string())
+    alibi_base::system::ensure_private_folder(home.path()).with_context(|| home.path().display().to_string())
 }
 
 pub(super) fn contacts_path(home: &Home) -> PathBuf {

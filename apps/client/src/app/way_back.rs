@@ -81,7 +81,8 @@ pub fn find_hosts(
 impl Reporter {
     /// Notes that the hosts which she knows have just served her, in the time of the file that names the first of them.
     pub fn note_contact(&self) {
-        File::open(contacts_path(&self.home)).and_then(|file| file.set_modified(SystemTime::now())).ok();
+        let contacts = File::options().append(true).open(contacts_path(&self.home));
+        contacts.and_then(|file| file.set_modified(SystemTime::now())).ok();
     }
 
     /// Whether what she knows of the network may be outdated, which is the only trouble that a landmark can mend.

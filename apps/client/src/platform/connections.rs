@@ -2,10 +2,10 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, BorrowedFd};
 
 use alibi_base::Peer;
 use alibi_net::tcp::{Connection, Heard, Pool, Token, WEB_PORT};
+use alibi_net::udp::Beside;
 use alibi_onion::LinkId;
 use foldhash::HashMap;
 
@@ -97,8 +97,8 @@ impl Connections {
     }
 
     /// What to wait on, if there is any connection.
-    pub fn watched(&self) -> Option<BorrowedFd<'_>> {
-        (!self.pool.is_empty()).then(|| self.pool.as_fd())
+    pub fn watched(&self) -> Option<Beside<'_>> {
+        (!self.pool.is_empty()).then(|| self.pool.watched())
     }
 
     /// Whether [`Self::receive`] has something to tell without any wait.

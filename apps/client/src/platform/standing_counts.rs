@@ -8,16 +8,15 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use alibi_base::{Hash, Home, Identity};
+use alibi_base::{Hash, Home, Identity, system};
 use alibi_prover::SignedClaim;
 use chacha20::ChaCha20;
 use chacha20::cipher::{KeyIvInit, StreamCipher};
-use rustix::fs::{Mode, OFlags};
 
-const MEMORY: &str = "/dev/shm";
+/// Only Linux has a folder that is kept in memory. Elsewhere a kill loses the count, as a power cut does.
+const MEMORY: Option<&str> = if cfg!(target_os = "linux") { Some("/dev/shm") } else { None };
 
 pub struct StandingCounts {
     /// Names and encrypts the files, so that they show nothing of her once her key is gone.
@@ -32,7 +31,7 @@ impl StandingCounts {
         let place = home.path().canonicalize()?;
         let secret = Hash::of("alibi standing count 1", &(identity.seed(), place.as_os_str().as_encoded_bytes()));
         let mut counts = Self { secret, held: Vec::new() };
-        let (prefix, entries) = (counts.prefix(), fs::read_dir(MEMORY).into_iter().flatten().flatten());
+        let (prefix, entries) = (counts.prefix(), MEMORY.into_iter().flat_map(fs::read_dir).flatten().flatten());
         let names = entries.filter_map(|it| it.file_name().into_string().ok()).filter(|it| it.starts_with(&prefix));
         let found = names.filter_map(|name| counts.take_over(name)).collect();
         Ok((counts, found))
@@ -41,7 +40,7 @@ impl StandingCounts {
     pub fn put(&mut self, count: &SignedClaim) -> io::Result<()> {
         let name = format!("{}{:032x}", self.prefix(), rand::random::<u128>());
         let sealed = self.crypt(&name, count.encode());
-        let file = File::options().write(true).create_new(true).mode(0o600).open(Path::new(MEMORY).join(&name))?;
+        let file = system::create_private(path_of(&name)?)?;
         file.try_lock()?;
         let written = (&file).write_all(&sealed);
         self.held.push((name, file));
@@ -53,17 +52,15 @@ impl StandingCounts {
         for (name, file) in self.held.drain(..) {
             // The file may have lost its name, or have another.
             file.set_len(0)?;
-            fs::remove_file(Path::new(MEMORY).join(name)).ok();
+            path_of(&name).and_then(fs::remove_file).ok();
         }
         Ok(())
     }
 
     fn take_over(&mut self, name: String) -> Option<SignedClaim> {
-        let flags = OFlags::RDWR | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-        let mut file = File::from(rustix::fs::open(Path::new(MEMORY).join(&name), flags, Mode::empty()).ok()?);
-        let (about, mut bytes) = (file.metadata().ok()?, Vec::new());
-        // Any user can make a file there. The maker of an empty one may be about to lock it.
-        (about.uid() == rustix::process::geteuid().as_raw() && about.len() > 0).then_some(())?;
+        let (mut file, mut bytes) = (open_own(&path_of(&name).ok()?)?, Vec::new());
+        // The maker of an empty one may be about to lock it.
+        (file.metadata().ok()?.len() > 0).then_some(())?;
         file.try_lock().ok()?;
         file.read_to_end(&mut bytes).ok()?;
         let count = SignedClaim::restore(&self.crypt(&name, bytes));
@@ -81,4 +78,22 @@ impl StandingCounts {
         ChaCha20::new((&key.0).into(), &Default::default()).apply_keystream(&mut bytes);
         bytes
     }
+}
+
+fn path_of(name: &str) -> io::Result<PathBuf> {
+    Ok(Path::new(MEMORY.ok_or(io::ErrorKind::Unsupported)?).join(name))
+}
+
+/// Any user can make a file there.
+#[cfg(unix)]
+fn open_own(path: &Path) -> Option<File> {
+    use rustix::fs::{Mode, OFlags};
+    let flags = OFlags::RDWR | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    let file = rustix::fs::open(path, flags, Mode::empty()).ok()?;
+    (rustix::fs::fstat(&file).ok()?.st_uid == rustix::process::geteuid().as_raw()).then(|| file.into())
+}
+
+#[cfg(not(unix))]
+fn open_own(_: &Path) -> Option<File> {
+    None
 }

@@ -33,7 +33,8 @@ const HOSTS_PROCESSES: &str = "pid:[4026531836]";
 
 /// How to time her first stage on this machine. `is_stated` if she has said that it is steady.
 pub fn timing(is_stated: bool) -> Timing {
-    if is_stated || processor_shows_no_hypervisor() && is_physical(Path::new("/")) { Timing::Own } else { Timing::Echo }
+    let is_steady = || is_stated || processor_shows_no_hypervisor() && is_physical(Path::new("/"));
+    if alibi_net::clock::MAY_TIME_PROOFS && is_steady() { Timing::Own } else { Timing::Echo }
 }
 
 #[cfg(target_arch = "x86_64")]

@@ -7,10 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File, TryLockError};
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use alibi_base::system::open_private;
 use alibi_parcel::{Unopened, make_folder};
 use alibi_protocol::mail::{self, Answer, Ask, Held, ItemId, SPAN_BYTES, Search};
 use alibi_protocol::service::Failure;
@@ -340,8 +340,7 @@ impl Mailbox<'_> {
 
     /// `None` if another program goes on fetching that reply.
     async fn take_turn(&self, id: ItemId) -> anyhow::Result<Option<File>> {
-        let lock =
-            File::options().append(true).create(true).mode(0o600).open(self.folder.join(format!("{id}.lock")))?;
+        let lock = open_private(File::options().write(true).create(true), self.folder.join(format!("{id}.lock")))?;
         let give_up = Instant::now() + TURN_PATIENCE;
         while Instant::now() < give_up {
             match lock.try_lock() {
@@ -359,7 +358,7 @@ impl Mailbox<'_> {
     /// Goes on from what an earlier command fetched, for about so long.
     async fn fetch_spans(&self, counter: &mut Counter, held: &Held, time: Duration) -> anyhow::Result<File> {
         let (path, id, began, mut asked) = (self.partial_path(held), held.label.id, Instant::now(), 0);
-        let mut partial = File::options().append(true).create(true).mode(0o600).open(&path)?;
+        let mut partial = open_private(File::options().append(true).create(true), &path)?;
         let offsets = (partial.metadata()?.len()..held.size).step_by(SPAN_BYTES as usize);
         let mut asks = offsets.clone().map(|offset| Ask::Read { file: held.file, offset });
         for (number, offset) in offsets.enumerate() {

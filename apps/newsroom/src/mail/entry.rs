@@ -6,13 +6,13 @@
 //! An item that is given a new tag gets a new id too, by one renaming of its folder.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
+use alibi_base::system::{self, AtOffset, Hold};
 use alibi_base::{BadInput, PublicKey};
 use alibi_parcel::{
     Contents, Cover, CoverKey, Draft, Heading, ItemHeading, Packable, Parcel, Unopened, discard, lock_in, pack,
@@ -273,7 +273,7 @@ impl Item {
 pub struct Entry {
     folder: PathBuf,
     item: Item,
-    _lock: Arc<File>,
+    _lock: Arc<Hold>,
 }
 
 impl Entry {
@@ -341,7 +341,7 @@ impl Entry {
         seize(&folder)?.map(|lock| Self::under(lock, folder)).transpose()
     }
 
-    fn under(lock: File, folder: PathBuf) -> anyhow::Result<Self> {
+    fn under(lock: Hold, folder: PathBuf) -> anyhow::Result<Self> {
         Ok(Self { item: Item::read(&folder)?, folder, _lock: lock.into() })
     }
 
@@ -471,10 +471,10 @@ impl Entry {
         write(&self.folder.join(ENTRY), &self.item)?;
         write(&self.folder.join(RENAMED), &item)?;
         super::set_mark(&self.folder.join(former_id_mark(self.item.id)), true)?;
-        fs::rename(&self.folder, &folder)?;
+        system::rename(&self.folder, &folder)?;
         let former = folder.join(self.item.label().to_string());
         (self.item, self.folder) = (item, folder);
-        File::open(alibi_base::files::folder_of(&self.folder))?.sync_all()?;
+        system::sync(alibi_base::files::folder_of(&self.folder))?;
         Ok([former, self.folder.join(TRIED)].iter().try_for_each(fs::remove_file)?)
     }
 
@@ -543,7 +543,7 @@ fn read_sealed<T>(path: &Path, read: impl FnOnce(File) -> Result<T, Unopened>) -
 }
 
 /// Has whoever is sending the item let go, and blocks until then. `None` if the folder is gone.
-pub fn seize(folder: &Path) -> anyhow::Result<Option<File>> {
+pub fn seize(folder: &Path) -> anyhow::Result<Option<Hold>> {
     let (until, mut asking) = (Instant::now() + LET_GO_PATIENCE, None);
     while folder.try_exists()? {
         if let Some(lock) = lock(folder)? {
@@ -551,28 +551,27 @@ pub fn seize(folder: &Path) -> anyhow::Result<Option<File>> {
         }
         let stuck = "your app or another command does not let go of the item; if it is stopped, resume or end it";
         anyhow::ensure!(Instant::now() < until, stuck);
-        let open = || File::options().append(true).create(true).mode(0o600).open(folder.join(WANTED));
-        asking = asking.or_else(|| open().ok().filter(|file| file.try_lock().is_ok()));
+        create(&folder.join(WANTED)).ok();
+        asking = asking.or_else(|| Hold::try_on(folder.join(WANTED)).ok()?);
         std::thread::sleep(TURN_POLL);
     }
     Ok(None)
 }
 
 fn is_wanted(folder: &Path) -> bool {
-    File::open(folder.join(WANTED)).is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    Hold::is_on(folder.join(WANTED))
 }
 
 /// `None` if another command has the folder, or it is gone.
-fn lock(folder: &Path) -> io::Result<Option<File>> {
-    let locked = File::open(folder).and_then(|file| Ok(file.try_lock().map(|()| file)?));
-    match locked {
-        Err(why) if matches!(why.kind(), io::ErrorKind::NotFound | io::ErrorKind::WouldBlock) => Ok(None),
-        locked => Ok(Some(locked?).filter(|_| folder.exists())),
+fn lock(folder: &Path) -> io::Result<Option<Hold>> {
+    match Hold::try_on(folder) {
+        Err(why) if why.kind() == io::ErrorKind::NotFound => Ok(None),
+        locked => Ok(locked?.filter(|_| folder.exists())),
     }
 }
 
 fn create(path: &Path) -> io::Result<File> {
-    File::options().write(true).create_new(true).mode(0o600).open(path)
+    system::create_private(path)
 }
 
 #[cfg(test)]

@@ -2,10 +2,9 @@
 
 use std::fs::{File, Metadata};
 use std::io::{self, BufRead, BufReader, Read, Write};
-use std::os::fd::AsFd;
-use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::{Path, PathBuf};
 
+use alibi_base::system::{self, AtOffset};
 use alibi_base::{BadInput, Home, Identity, files};
 use alibi_parcel::{EMPTY_PIPE, OwnKey, Sources, name_as_text};
 use alibi_protocol::upload::{MAX_FILE_BYTES, Manifest, measure};
@@ -89,9 +88,9 @@ impl Contents {
     fn add_alone(&mut self, path: &Path, spool: &Path) -> io::Result<()> {
         // Standard input may be a socket, or a file of which some is read already.
         let part = match (path != STDIN).then(|| path.metadata()).transpose()? {
-            None => drain(io::stdin().as_fd().try_clone_to_owned()?.into(), path, spool)?,
+            None => drain(system::stdin()?, path, spool)?,
             Some(about) if is_as_long_as_said(path, &about)? => (about.len(), Part::File(File::open(path)?)),
-            Some(about) if about.is_file() || about.file_type().is_fifo() => drain(File::open(path)?, path, spool)?,
+            Some(about) if about.is_file() || system::is_pipe(&about) => drain(File::open(path)?, path, spool)?,
             Some(_) => return Err(io::Error::other("it is not a plain file, a folder or a pipe")),
         };
         self.add(part);

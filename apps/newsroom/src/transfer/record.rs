@@ -1,11 +1,10 @@
 //! What her home keeps of one upload: its tag, and the bureau at which it began.
 
 use std::collections::BTreeMap;
-use std::fs::{DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::File;
 use std::path::PathBuf;
 
-use alibi_base::{Hash, Home};
+use alibi_base::{Hash, Home, system};
 use alibi_client::{read_home_file, write_home_file};
 use alibi_records::receipts::{Day, ItemTag};
 use anyhow::Context;
@@ -31,7 +30,7 @@ pub struct Record {
 /// Makes it if need be.
 pub fn folder(home: &Home) -> anyhow::Result<PathBuf> {
     let folder = home.path().join(FOLDER);
-    DirBuilder::new().recursive(true).mode(0o700).create(&folder).with_context(|| folder.display().to_string())?;
+    system::ensure_private_folder(&folder).with_context(|| folder.display().to_string())?;
     Ok(folder)
 }
 

@@ -1,12 +1,12 @@
-//! The log's node, the editor's commands, and the operator's say over what the log keeps.
+//! The editor's commands, and the operator's say over what the log keeps.
 
 mod audit;
 mod certificate;
 mod outputs;
-mod retention;
+#[cfg(feature = "nodes")]
+pub mod retention;
 mod verify;
 
-use std::path::PathBuf;
 use std::process::ExitCode;
 
 use alibi_base::{BadInput, PublicKey};
@@ -20,19 +20,7 @@ pub enum Command {
     /// Fetch receipts from the log, recheck them, and say what they show and what is missing
     Audit(Box<audit::Audit>),
     /// Recheck exported receipts, a bundle or an item's certificate, offline
-    Verify(verify::Verify),
-    /// Show what the log keeps, hold receipts, or prune old ones
-    #[command(subcommand)]
-    Retention(retention::Command),
-    /// Run one replica of a shard of the receipt log
-    Log {
-        /// The replica's folder
-        #[arg(long)]
-        home: PathBuf,
-        /// Format a replica of a new shard, and exit
-        #[arg(long)]
-        create: bool,
-    },
+    Verify(Box<verify::Verify>),
 }
 
 /// The options that pick receipts. With none, all are picked.
@@ -78,9 +66,6 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     let passed = match command {
         Command::Audit(asked) => asked.run()?,
         Command::Verify(asked) => asked.run()?,
-        Command::Retention(order) => block_on(order.run()).map(|()| true)?,
-        Command::Log { home, create: true } => alibi_log::create(&super::service::own_home(home)?).map(|()| true)?,
-        Command::Log { home, create: false } => alibi_log::run(&super::service::own_home(home)?).map(|()| true)?,
     };
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
@@ -96,6 +81,6 @@ async fn until_stopped<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyh
 }
 
 /// One thread moves the bytes, while this one counts and writes.
-fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?.block_on(work)
 }

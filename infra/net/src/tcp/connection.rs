@@ -6,20 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{Identity, Peer};
-use nix::libc;
+use rustix::io::Errno;
 use socket2::{Domain, Socket, Type};
 
 use super::Heard;
 use super::frame::{self, Frame, LONGEST_DATAGRAM, Unread};
 use super::kernel::{Counts, Ledger};
+use super::own;
 use crate::tls;
 
-/// Packets then have at most 1,060 bytes. A kernel finds a smaller MTU only by losing one, and a resend is Unproved.
-const SEGMENT_BYTES: u32 = 1_000;
-/// A connection fails if it is not answered for this long.
-const PATIENCE: Duration = Duration::from_secs(15);
-/// What a kernel may hold beside what it has sent.
-const KERNEL_UNSENT_BYTES: u32 = 32 * 1024;
 /// Each is of up to 4 KiB. A connection that has more waits for the next batch.
 const READS_AT_ONCE: usize = 16;
 
@@ -34,7 +29,7 @@ pub struct Connection {
     unread: Vec<u8>,
     ledger: Ledger,
     is_open: bool,
-    is_broken: bool,
+    pub(super) is_broken: bool,
     owes_report: bool,
     pub(super) asks: bool,
     /// Whether the pool waits for its socket to take more.
@@ -61,13 +56,11 @@ impl Greeter {
 }
 
 pub(super) fn socket(like: SocketAddr) -> io::Result<Socket> {
-    let socket = Socket::new(Domain::for_address(like), Type::STREAM.nonblocking(), None)?;
+    let socket = Socket::new(Domain::for_address(like), Type::STREAM, None)?;
+    socket.set_nonblocking(true)?;
     socket.set_linger(Some(Duration::ZERO))?;
     socket.set_tcp_nodelay(true)?;
-    socket.set_tcp_mss(SEGMENT_BYTES)?;
-    socket.set_tcp_user_timeout(Some(PATIENCE))?;
-    socket.set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES)?;
-    Ok(socket)
+    own::tune(&socket).map(|()| socket)
 }
 
 impl Connection {
@@ -75,7 +68,7 @@ impl Connection {
     pub fn dial(relay: Peer) -> io::Result<Self> {
         let socket = socket(relay.address)?;
         match socket.connect(&relay.address.into()) {
-            Err(error) if error.raw_os_error() == Some(libc::EINPROGRESS) => {}
+            Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::INPROGRESS | Errno::WOULDBLOCK)) => {}
             connected => connected?,
         }
         let tls = rustls::ClientConnection::new(tls::client(None, relay.key).into(), relay.address.ip().into());
@@ -125,9 +118,13 @@ impl Connection {
         Ok(())
     }
 
+    fn counts(&self) -> io::Result<Counts> {
+        own::counts(&self.socket, self.written)
+    }
+
     /// Returns whether some bytes must wait.
     pub(super) fn flush(&mut self) -> io::Result<bool> {
-        let counts = Counts::of(&self.socket)?;
+        let counts = self.counts()?;
         if counts.is_connecting {
             return Ok(true);
         }
@@ -150,7 +147,7 @@ impl Connection {
 
     fn write(&mut self) -> io::Result<()> {
         if !self.unsent.is_empty() {
-            match self.socket.send_with_flags(&self.unsent, libc::MSG_NOSIGNAL) {
+            match self.socket.send_with_flags(&self.unsent, own::SEND_FLAGS) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 taken => self.written += self.unsent.drain(..taken?).len() as u64,
             }
@@ -185,11 +182,11 @@ impl Connection {
             self.take_frames(hear)?;
         }
         if self.ledger.has_had_any() && matches!(self.tls, rustls::Connection::Client(_)) {
-            self.ledger.read(Counts::of(&self.socket)?);
+            self.ledger.read(self.counts()?);
             hear(Heard::Acknowledged(self.ledger.delivery.acknowledged));
         }
         // An acknowledgement that is held back would have the peer's kernel probe for a loss, which is a resend.
-        self.socket.set_tcp_quickack(true)
+        own::acknowledge_now(&self.socket)
     }
 
     fn take_frames(&mut self, hear: &mut impl FnMut(Heard<'_>)) -> io::Result<()> {
@@ -199,7 +196,7 @@ impl Connection {
                 Ok((Frame::Datagram(bytes), _)) => hear(Heard::Datagram(bytes)),
                 Ok((Frame::Ask, _)) if !is_client => self.owes_report = true,
                 Ok((Frame::Report(far), _)) if is_client => {
-                    self.ledger.read(Counts::of(&self.socket)?);
+                    self.ledger.read(self.counts()?);
                     hear(Heard::Report { own: self.ledger.delivery.take(), far });
                 }
                 Err(Unread::Incomplete) => break,

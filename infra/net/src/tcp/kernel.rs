@@ -1,53 +1,18 @@
 //! From a kernel's counts of bytes and resends, to what they show of each datagram. Proofs over TCP rest on this.
 
 use std::collections::VecDeque;
-use std::io;
-use std::mem::offset_of;
-use std::os::fd::AsRawFd;
 
 use alibi_base::{Delivery, Span};
-use nix::libc;
-
-/// The kernel's name for a connection that waits for its first answer.
-const SYN_SENT: u8 = 2;
-/// What IPv6 and TCP with its time stamps add to a segment.
-const HEADER_BYTES: u64 = 72;
 
 /// One connection's counts. The kernel reads them all under one lock, and counts a resend before it makes it.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Counts {
     pub is_connecting: bool,
-    acknowledged_bytes: u64,
+    pub acknowledged_bytes: u64,
     /// Segments, for whatever cause: a time-out, a gap that the peer reported, or a probe for a lost tail.
-    resends: u32,
+    pub resends: u32,
     /// Of all packets, both ways.
     pub bytes: u64,
-}
-
-impl Counts {
-    #[expect(unsafe_code, reason = "no library offers TCP_INFO safely")]
-    pub fn of(socket: &socket2::Socket) -> io::Result<Self> {
-        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
-        // SAFETY: the structure holds only integers, and the kernel writes at most `length` bytes of it.
-        let (code, info) = unsafe {
-            let mut info: libc::tcp_info = std::mem::zeroed();
-            let place = (&raw mut info).cast();
-            (libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length), info)
-        };
-        if code != 0 {
-            return Err(io::Error::last_os_error());
-        }
-        if (length as usize) < offset_of!(libc::tcp_info, tcpi_bytes_retrans) {
-            return Err(io::ErrorKind::Unsupported.into());
-        }
-        let segments = u64::from(info.tcpi_segs_in) + u64::from(info.tcpi_segs_out);
-        Ok(Self {
-            is_connecting: info.tcpi_state == SYN_SENT,
-            acknowledged_bytes: info.tcpi_bytes_acked,
-            resends: info.tcpi_total_retrans,
-            bytes: info.tcpi_bytes_sent + info.tcpi_bytes_received + segments * HEADER_BYTES,
-        })
-    }
 }
 
 /// A kernel does not say what it resent. So a resend is charged to every datagram that it could have been of: those

@@ -9,9 +9,10 @@ use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use alibi_base::Stamp;
+use nix::time::ClockId;
 use rustix::io::Errno;
 use rustix::time::{
-    ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
 };
 
 use super::Datagram;
@@ -58,7 +59,8 @@ impl Arrivals {
     /// Call it after receiving. A step is reported a moment after it is made, so the latest one may show only in the
     /// lead. Two that cancel out would not show there, but the first of them has been reported by then.
     pub fn read(&mut self) -> Reading {
-        let (monotonic_ns, wall_ns, now) = (read(ClockId::Monotonic), read(ClockId::Realtime), clock::now());
+        let (monotonic_ns, wall_ns, now) =
+            (read(ClockId::CLOCK_MONOTONIC), read(ClockId::CLOCK_REALTIME), clock::now());
         if rustix::io::read(&self.steps, &mut [0; 8]) != Err(Errno::AGAIN) {
             self.steady = Steady::begin();
         }
@@ -68,7 +70,8 @@ impl Arrivals {
 
 impl Steady {
     fn begin() -> Self {
-        let lead_ns = (0..TRIES).map(|_| read(ClockId::Realtime) - read(ClockId::Monotonic)).fold(i64::MIN, i64::max);
+        let lead_ns =
+            (0..TRIES).map(|_| read(ClockId::CLOCK_REALTIME) - read(ClockId::CLOCK_MONOTONIC)).fold(i64::MIN, i64::max);
         Self { since: clock::now(), lead_ns }
     }
 
@@ -97,7 +100,7 @@ impl Reading {
 }
 
 fn read(clock: ClockId) -> i64 {
-    clock::read(clock) as i64
+    crate::system::read(clock) as i64
 }
 
 #[cfg(test)]

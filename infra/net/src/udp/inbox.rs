@@ -1,4 +1,5 @@
 //! One batch of received packets.
+#![cfg_attr(not(target_os = "linux"), allow(dead_code, reason = "only Linux has lanes and stamps"))]
 
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
@@ -121,6 +122,8 @@ impl Inbox {
         let mut slots: [_; N] = std::array::from_fn(|_| IoSliceMut::new(slots.next().unwrap_or_default()));
         let count = match socket.state.recv((&socket.socket).into(), &mut slots, &mut metas) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+            // Windows tells here of an earlier packet that met a closed port, or ran out of hops.
+            Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::CONNRESET | Errno::NETRESET)) => 0,
             received => received?,
         };
         for (slot, meta) in metas[..count].iter().enumerate() {

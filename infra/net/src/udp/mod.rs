@@ -14,26 +14,32 @@
 //! # std::io::Result::Ok(())
 //! ```
 
+#[cfg(target_os = "linux")]
 mod arrival;
 mod inbox;
+#[cfg(target_os = "linux")]
 mod lane;
 mod outbox;
+#[cfg_attr(target_os = "linux", path = "linux.rs")]
+#[cfg_attr(not(target_os = "linux"), path = "plain.rs")]
+mod own;
 mod waker;
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
 
-pub use arrival::{Arrivals, Reading};
 pub use inbox::{Datagram, Inbox};
+#[cfg(target_os = "linux")]
 pub use lane::Lane;
-use nix::libc;
-use nix::poll::{PollFd, PollFlags, ppoll};
 pub use outbox::Outbox;
+pub use own::{Arrivals, Beside, Reading};
 use quinn_udp::UdpSocketState;
+#[cfg(unix)]
+use rustix::fd::{AsFd, BorrowedFd};
+use rustix::io::Errno;
 pub use waker::Waker;
 
 use crate::seam::{Attachment, Seam};
@@ -65,7 +71,7 @@ impl Socket {
     /// Binds a port on every address, of both families unless the kernel has no IPv6.
     pub fn bind_everywhere(port: u16) -> io::Result<Self> {
         match Self::bind((Ipv6Addr::UNSPECIFIED, port).into()) {
-            Err(error) if error.raw_os_error() == Some(libc::EAFNOSUPPORT) => {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::AFNOSUPPORT) => {
                 Self::bind((Ipv4Addr::UNSPECIFIED, port).into())
             }
             bound => bound,
@@ -75,24 +81,6 @@ impl Socket {
     /// Binds behind the given seam, whatever the environment says.
     pub fn bind_behind(address: SocketAddr, seam: Option<Seam>) -> io::Result<Self> {
         Self::new(open(address, false)?, seam)
-    }
-
-    /// Binds `count` sockets to one address, one for each thread. A peer's packets always reach the same one,
-    /// for as long as all of them stay open.
-    pub fn bind_group(address: SocketAddr, count: usize) -> io::Result<Vec<Self>> {
-        Self::bind_group_behind(address, count, Seam::current())
-    }
-
-    /// Binds a group behind the given seam, whatever the environment says.
-    pub fn bind_group_behind(address: SocketAddr, count: usize, seam: Option<Seam>) -> io::Result<Vec<Self>> {
-        // Binding alone first fails if another process has the address, rather than splitting its traffic with it.
-        let address = open(address, false)?.local_addr()?;
-        let group = (0..count).map(|_| Self::new(open(address, true)?, seam)).collect::<io::Result<Vec<_>>>()?;
-        if let (Some(first), Some(_)) = (group.first(), seam) {
-            // Every packet comes from the wire, so the kernel must pick by the sender in its frame.
-            first.steer_by_word(0, count)?;
-        }
-        Ok(group)
     }
 
     fn new(socket: UdpSocket, seam: Option<Seam>) -> io::Result<Self> {
@@ -113,18 +101,6 @@ impl Socket {
     /// whole train that passes NAT on its way into a TUN device, and tells the sender nothing.
     pub fn without_trains(self) -> Self {
         Self { longest_train: 1.into(), ..self }
-    }
-
-    /// Has the kernel pick among this socket's group of `count` by a packet's four bytes from `at` on.
-    fn steer_by_word(&self, at: usize, count: usize) -> io::Result<()> {
-        let step = |code: u32, k| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k };
-        let mut steps = [
-            step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, at as u32),
-            step(libc::BPF_ALU | libc::BPF_MOD | libc::BPF_K, count as u32),
-            step(libc::BPF_RET | libc::BPF_A, 0),
-        ];
-        let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
-        Ok(nix::sys::socket::setsockopt(&self.socket, nix::sys::socket::sockopt::AttachReusePortCbpf, &program)?)
     }
 
     /// Moves to another port, which the kernel picks. Its waker stays good.
@@ -156,7 +132,7 @@ impl Socket {
     /// The same, but the wait also ends once `other` is readable.
     pub fn receive_beside(
         &self,
-        other: Option<BorrowedFd<'_>>,
+        other: Option<Beside<'_>>,
         inbox: &mut Inbox,
         timeout: Option<Duration>,
     ) -> io::Result<bool> {
@@ -194,28 +170,13 @@ impl Socket {
         Ok(())
     }
 
-    fn wait(&self, other: Option<BorrowedFd<'_>>, timeout: Option<Duration>) -> io::Result<bool> {
-        let waker = self.waker.get();
-        let mut waited = [None, waker.map(Waker::as_fd).or(other), other]
-            .map(|descriptor| PollFd::new(descriptor.unwrap_or(self.as_fd()), PollFlags::POLLIN));
-        let count = 1 + usize::from(waker.is_some()) + usize::from(other.is_some());
-        let timeout = timeout.filter(|timeout| libc::time_t::try_from(timeout.as_secs()).is_ok());
-        match ppoll(&mut waited[..count], timeout.map(Into::into), None) {
-            Ok(_) | Err(nix::Error::EINTR) => {}
-            Err(error) => return Err(error.into()),
-        }
-        if let Some(waker) = waker.filter(|_| waited[1].any() != Some(false)) {
-            waker.reset();
-        }
-        Ok(waited[0].any() != Some(false))
-    }
-
     /// Sends everything in `outbox` now, and empties it. A packet that the kernel refuses is lost, like any other.
     pub fn send(&self, outbox: &mut Outbox) {
         outbox.flush(self);
     }
 }
 
+#[cfg(unix)]
 impl AsFd for Socket {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
@@ -227,7 +188,8 @@ pub fn short_lived(like: SocketAddr, hops: u8) -> io::Result<UdpSocket> {
     if Seam::current().is_some() {
         return Err(io::ErrorKind::Unsupported.into());
     }
-    let socket = socket2::Socket::new(socket2::Domain::for_address(like), socket2::Type::DGRAM.nonblocking(), None)?;
+    let socket = socket2::Socket::new(socket2::Domain::for_address(like), socket2::Type::DGRAM, None)?;
+    socket.set_nonblocking(true)?;
     if like.is_ipv4() { socket.set_ttl_v4(hops.into()) } else { socket.set_unicast_hops_v6(hops.into()) }?;
     Ok(socket.into())
 }
@@ -257,9 +219,7 @@ pub fn open(address: SocketAddr, shared: bool) -> io::Result<UdpSocket> {
     if address.is_ipv6() {
         socket.set_only_v6(false)?;
     }
-    socket.set_reuse_port(shared)?;
-    socket.set_recv_buffer_size(KERNEL_BUFFER_BYTES)?;
-    socket.set_send_buffer_size(KERNEL_BUFFER_BYTES)?;
+    own::prepare(&socket, shared)?;
     match socket.bind(&address.into()) {
         Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {
             socket.bind(&SocketAddr::new(every_address(address), address.port()).into())?;

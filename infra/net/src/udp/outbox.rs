@@ -14,6 +14,7 @@ use crate::seam::{Attachment, Frame, Kind};
 
 /// The most that one system call sends.
 const TRAIN_BYTES: usize = 60_000;
+const NO_TRAINS: Errno = cfg_select! { windows => Errno::MSGSIZE, _ => Errno::IO };
 
 /// The packets for the next [`Socket::send`]. Make one and use it again.
 #[derive(Default)]
@@ -83,7 +84,8 @@ impl Outbox {
 
     fn send_frames(&mut self, socket: &Socket, seam: &Attachment) {
         let sent_ns = clock::true_ns();
-        let send = |frames: &[u8]| _ = sendto(&socket.socket, frames, SendFlags::empty(), &seam.worker());
+        let send =
+            |frames: &[u8]| _ = sendto(&socket.socket, frames, SendFlags::empty(), &socket.addressed(seam.worker()));
         self.train.clear();
         for Packet { peer, local, tag, at } in &self.packets {
             if self.train.len() + at.len() > TRAIN_BYTES {
@@ -98,12 +100,12 @@ impl Outbox {
 }
 
 fn transmit(socket: &Socket, to: SocketAddr, src_ip: Option<IpAddr>, segment_size: Option<usize>, contents: &[u8]) {
-    let transmit = Transmit { destination: to, ecn: None, contents, segment_size, src_ip };
+    let transmit = Transmit { destination: socket.addressed(to), ecn: None, contents, segment_size, src_ip };
     let send = |transmit: &Transmit| socket.state.try_send((&socket.socket).into(), transmit);
     let (Err(why), Some(length)) = (send(&transmit), segment_size) else { return };
     // A device that takes no trains and an address that takes no packets give the same errors, so the packets go singly.
     let alone = |contents| send(&Transmit { contents, segment_size: None, ..transmit }).is_ok();
-    if matches!(Errno::from_io_error(&why), Some(Errno::IO | Errno::INVAL)) && contents.chunks(length).all(alone) {
+    if matches!(Errno::from_io_error(&why), Some(NO_TRAINS | Errno::INVAL)) && contents.chunks(length).all(alone) {
         socket.longest_train.store(1, Ordering::Relaxed);
     }
 }

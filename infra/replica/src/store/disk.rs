@@ -7,15 +7,16 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Seek, SeekFrom, Write};
 use std::num::NonZero;
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use alibi_base::system::{self, AtOffset};
 use parking_lot::Mutex;
 
 use super::blocks;
 use super::cipher::{Cipher, released};
+use super::host;
 use super::watchdog::Watchdog;
 use crate::Unavailable;
 
@@ -101,7 +102,7 @@ impl Disk {
 
     pub fn make_folders(&self) -> io::Result<()> {
         for inner in [self.files(), self.wal()] {
-            fs::DirBuilder::new().recursive(true).mode(0o700).create(inner)?;
+            system::ensure_private_folder(inner)?;
         }
         sync(&self.folder)
     }
@@ -111,7 +112,7 @@ impl Disk {
         let free = (1..).map(|n| self.folder.join(format!("{GOING_ASIDE}-{n}"))).find(|path| !path.exists());
         let (going, gone) = (self.folder.join(GOING_ASIDE), free.expect("there is no end to the names"));
         self.persist(|| {
-            fs::DirBuilder::new().recursive(true).mode(0o700).create(&going)?;
+            system::ensure_private_folder(&going)?;
             sync(&self.folder)?;
             for part in [self.manifest(), self.wal(), self.files()] {
                 let moved = going.join(part.file_name().unwrap_or_default());
@@ -176,7 +177,7 @@ impl Disk {
     fn read_space(&self) {
         let fault = self.fault_file.as_ref().and_then(|path| Fault::parse(&fs::read_to_string(path).ok()?));
         *self.fault.lock() = fault;
-        let free = rustix::fs::statvfs(&self.folder).map_or(0, |stats| stats.f_bavail.saturating_mul(stats.f_frsize));
+        let free = host::free_bytes(&self.folder);
         self.free_bytes.store(if matches!(fault, Some(Fault::Full | Fault::NearlyFull)) { 0 } else { free }, Relaxed);
     }
 
@@ -300,9 +301,9 @@ impl Disk {
         let fault = *self.fault.lock();
         self.writes.watch(|| match fault {
             None | Some(Fault::FailReads | Fault::NearlyFull) => write(),
-            Some(Fault::Full) => Err(rustix::io::Errno::NOSPC.into()),
-            Some(Fault::FailBefore) => Err(rustix::io::Errno::IO.into()),
-            Some(Fault::FailAfter) => write().and(Err(rustix::io::Errno::IO.into())),
+            Some(Fault::Full) => Err(io::Error::from_raw_os_error(host::FULL)),
+            Some(Fault::FailBefore) => Err(io::Error::from_raw_os_error(host::FAILED)),
+            Some(Fault::FailAfter) => write().and(Err(io::Error::from_raw_os_error(host::FAILED))),
             Some(Fault::Slow(delay)) => {
                 std::thread::sleep(delay);
                 write()
@@ -329,7 +330,7 @@ impl Fault {
 fn uncache(file: &File, written: Range<u64>) {
     let [start, end] = [written.start, written.end].map(|at| at - at % UNCACHE_STEP);
     if let Some(len) = NonZero::new(end - start) {
-        let _ = rustix::fs::fadvise(file, start, Some(len), rustix::fs::Advice::DontNeed);
+        let _ = host::uncache(file, start, Some(len));
     }
 }
 
@@ -344,5 +345,5 @@ pub fn sync(path: &Path) -> io::Result<()> {
 pub fn sync_and_uncache(path: &Path) -> io::Result<()> {
     let file = File::open(path)?;
     file.sync_all()?;
-    Ok(rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?)
+    host::uncache(&file, 0, None)
 }

@@ -10,7 +10,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use rustix::fs::{Advice, fadvise};
 
 use super::blocks::{self, Extent, Extents, Piece};
 use super::disk::Disk;
@@ -92,7 +91,7 @@ impl Files {
         let Ok(file) = File::open(self.0.disk.files().join(name)) else { return };
         for place in ranges.into_iter().map(|range| extent.stored(&extent.blocks(range))) {
             if let Some(len) = NonZero::new(place.end.saturating_sub(place.start)) {
-                let _only_advice = fadvise(&file, place.start, Some(len), Advice::WillNeed);
+                let _only_advice = super::host::prefetch(&file, place.start, len);
             }
         }
     }

@@ -4,6 +4,7 @@ pub mod blocks;
 pub mod cipher;
 pub mod disk;
 pub mod files;
+mod host;
 pub mod manifest;
 pub mod record;
 pub mod segments;

@@ -4,7 +4,6 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use alibi_base::{checksummed, codec};
-use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 
 const VERSION: u32 = 1;
@@ -54,8 +53,8 @@ impl Unreadable {
 /// Passes over a bad sector, or a file system's own failed checksum, as over any other damage.
 pub fn forgive(error: io::Error) -> io::Result<()> {
     let cause = error.get_ref().and_then(|it| it.downcast_ref::<Unreadable>()).map(|it| &it.cause);
-    match cause.and_then(Errno::from_io_error) {
-        Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN) => {
+    match cause {
+        Some(cause) if alibi_base::system::is_bad_sector(cause) => {
             tracing::warn!(%error, "a file cannot be read, so what it held is refilled from the other replicas");
             Ok(())
         }

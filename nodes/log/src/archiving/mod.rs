@@ -17,11 +17,11 @@ mod settings;
 pub(crate) mod settling;
 mod tending;
 
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use alibi_base::system::drive_of;
 use alibi_base::{Home, PublicKey};
 use alibi_replica::Unavailable;
 use alibi_rpc::Node;
@@ -56,7 +56,7 @@ impl Configured {
     pub(crate) fn of(home: &Home) -> anyhow::Result<Option<Self>> {
         let Some(settings) = Settings::of(home)? else { return Ok(None) };
         // A replica that lost its disk has yet to make that folder.
-        let own_ground = Ground::FileSystem(home.data().metadata().or_else(|_| home.path().metadata())?.dev());
+        let own_ground = Ground::FileSystem(drive_of(&home.data()).or_else(|_| drive_of(home.path()))?);
         Ok(Some(Self {
             archive: Archive::new(settings.open()?).into(),
             settings,

@@ -2,9 +2,8 @@
 
 use std::io::{self, Read, Seek, SeekFrom};
 
-use alibi_base::{PublicKey, checksummed, codec};
+use alibi_base::{PublicKey, checksummed, codec, system};
 use foldhash::HashMap;
-use rustix::io::Errno;
 use serde_bytes::{ByteBuf, Bytes};
 
 use super::Slot;
@@ -57,7 +56,7 @@ pub fn read_past_bad_sectors(file: &mut (impl Read + Seek), bytes: &mut Vec<u8>)
     let before = bytes.len();
     while let Err(why) = file.read_to_end(bytes) {
         let (at, end) = (file.stream_position()?, file.seek(SeekFrom::End(0))?);
-        if at >= end || !matches!(Errno::from_io_error(&why), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN)) {
+        if at >= end || !system::is_bad_sector(&why) {
             return Err(why);
         }
         let next = file.seek(SeekFrom::Start(end.min((at + 1).next_multiple_of(SECTOR_BYTES))))?;
@@ -153,7 +152,7 @@ mod tests {
     impl Read for Failing {
         fn read(&mut self, to: &mut [u8]) -> io::Result<usize> {
             match self.0.position() / SECTOR_BYTES {
-                1 => Err(Errno::IO.into()),
+                1 => Err(rustix::io::Errno::IO.into()),
                 _ => self.0.read(&mut to[..1]),
             }
         }

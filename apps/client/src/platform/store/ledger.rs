@@ -8,18 +8,15 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use alibi_base::{PublicKey, codec, files};
+use alibi_base::{PublicKey, codec, files, system};
 use anyhow::Context;
 use foldhash::HashMap;
-use rustix::fs::{FallocateFlags, fallocate};
-use rustix::io::Errno;
 
 use super::Slot;
 use super::commits::{self, Replayed, Values, apply};
-use super::released;
+use super::{disk, released};
 use crate::Refusal;
 
 /// Under [`released::EXTENSION`], an earlier release would take such a file for a damaged one of its own, and delete it.
@@ -51,8 +48,7 @@ pub struct Ledger {
 impl Ledger {
     pub fn open(folder: &Path) -> anyhow::Result<Self> {
         let name = |path: &Path| path.display().to_string();
-        let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
-        made.with_context(|| name(folder)).context(Refusal::Storage)?;
+        system::ensure_private_folder(folder).with_context(|| name(folder)).context(Refusal::Storage)?;
         let program = format!("{:016x}", rand::random::<u64>());
         let mut ledger = Self {
             folder: folder.to_owned(),
@@ -123,7 +119,7 @@ impl Ledger {
             self.rewrite()?;
         }
         if let Some((_, file)) = self.held.last().filter(|_| self.reserve < RESERVE_BYTES / 2) {
-            self.reserve = set_aside(file)?;
+            self.reserve = disk::set_aside(file, RESERVE_BYTES)?;
         }
         Ok(())
     }
@@ -131,7 +127,7 @@ impl Ledger {
     fn rewrite(&mut self) -> io::Result<()> {
         let (path, mut file) = loop {
             let path = self.folder.join(format!("{}{:08x}.{EXTENSION}", self.program, rand::random::<u32>()));
-            let file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
+            let file = system::create_private(&path)?;
             // A program that starts just now may take the empty file over.
             if claim(&path, &file)? {
                 break (path, file);
@@ -141,9 +137,9 @@ impl Ledger {
         let mut write = || {
             file.write_all(&bytes)?;
             file.sync_data()?;
-            File::open(&self.folder)?.sync_all()?;
+            system::sync(&self.folder)?;
             // A file that still takes commits gives way only to one that has its room.
-            if self.room.is_some() { set_aside(&file) } else { Ok(0) }
+            if self.room.is_some() { disk::set_aside(&file, RESERVE_BYTES) } else { Ok(0) }
         };
         // A full disk must not gather a file for every attempt.
         let reserve = write().inspect_err(|_| drop(fs::remove_file(&path)))?;
@@ -186,17 +182,9 @@ pub fn damage(folder: &Path) -> io::Result<BTreeSet<String>> {
     Ok(notices)
 }
 
-/// Sets room aside after a file's end, and returns how much.
-fn set_aside(file: &File) -> io::Result<u64> {
-    match fallocate(file, FallocateFlags::KEEP_SIZE, file.metadata()?.len(), RESERVE_BYTES) {
-        Ok(()) | Err(Errno::OPNOTSUPP) => Ok(RESERVE_BYTES),
-        Err(why) => Err(why.into()),
-    }
-}
-
 /// Locks a file, and returns whether it is this program's: no other holds it, or has removed it.
 fn claim(path: &Path, file: &File) -> io::Result<bool> {
-    match file.try_lock() {
+    match system::try_lock_readable(file) {
         Ok(()) => path.try_exists(),
         Err(TryLockError::WouldBlock) => Ok(false),
         Err(TryLockError::Error(why)) => Err(why),

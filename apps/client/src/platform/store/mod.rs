@@ -2,6 +2,7 @@
 //! no fsync ever hides inside a timed round trip.
 
 mod commits;
+mod disk;
 mod ledger;
 mod others;
 mod released;

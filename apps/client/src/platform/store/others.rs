@@ -6,32 +6,14 @@ use std::io::{self, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
-
 use super::commits::{Replay, Values, read_past_bad_sectors};
+use super::disk::{Version, size, version};
 use super::ledger;
 
 /// No file system gives two changes this far apart the same time.
 const COARSEST_TIME: Duration = Duration::from_secs(3);
 /// Nor does one whose times are finer than a millisecond. Its clock moves at each tick of its kernel, so within 16 ms.
 const COARSEST_TICK: Duration = Duration::from_millis(100);
-
-/// A folder's times of change. They are set whenever a file in it comes or goes, and cost far less to read than its list.
-type Version = [(i64, u32); 2];
-
-/// `None` if the file system does not tell. NFS is made to ask its server.
-fn version(folder: &File) -> Option<Version> {
-    let times = StatxFlags::MTIME | StatxFlags::CTIME;
-    let facts = statx(folder, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, times).ok()?;
-    let are_told = StatxFlags::from_bits_retain(facts.stx_mask).contains(times);
-    are_told.then(|| [facts.stx_mtime, facts.stx_ctime].map(|time| (time.tv_sec, time.tv_nsec)))
-}
-
-/// The same for a file's size. Most ledgers have not grown, and this takes one system call where a read takes six.
-fn size(path: &Path) -> Option<u64> {
-    let facts = statx(CWD, path, AtFlags::STATX_FORCE_SYNC, StatxFlags::SIZE).ok()?;
-    StatxFlags::from_bits_retain(facts.stx_mask).contains(StatxFlags::SIZE).then_some(facts.stx_size)
-}
 
 /// How long after this version was seen a further change is sure to make another.
 fn settling_time(version: Version) -> Duration {
@@ -70,12 +52,12 @@ impl Others {
     fn list_if_changed(&mut self) -> io::Result<()> {
         if self.listed.as_ref().is_none_or(|(folder, listed)| version(folder) != Some(*listed)) {
             self.listed = None;
-            let folder = File::open(&self.folder)?;
-            let now = version(&folder);
+            let folder = File::open(&self.folder).ok();
+            let now = folder.as_ref().and_then(version);
             self.seen = self.seen.filter(|(seen, _)| Some(*seen) == now).or(now.map(|now| (now, Instant::now())));
             let settled = self.seen.filter(|(seen, since)| since.elapsed() >= settling_time(*seen));
             self.list()?;
-            self.listed = settled.map(|(version, _)| (folder, version));
+            self.listed = folder.zip(settled.map(|(version, _)| version));
         }
         Ok(())
     }

@@ -3,9 +3,9 @@
 //! Each sector of a file is encrypted alone, by AES-CBC from a secret IV that its place gives. The blob is sealed whole,
 //! beside the backup's key, which is masked once for each holder.
 
+use alibi_base::system::AtOffset;
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use alibi_base::{Hash, Identity, codec};

@@ -1,6 +1,4 @@
-//! While her app is unlocked, it lends her key to her commands, so that they need no passphrase.
-//!
-//! It lends no session. One that outlived its command would have no count if her machine restarted.
+//! The app's socket, at which the kernel says who is calling.
 
 use std::fs::File;
 use std::io::{self, Read};
