@@ -86,9 +86,16 @@ impl<'a> Best<'a> {
         Self { network, sites, landmarks: world.landmarks().count(), anchors, rtts_us, stages_us, policies }
     }
 
-    pub fn share(&self, client: &Client) -> f64 {
-        let all = Landmarks::from_iter(0..self.landmarks);
-        self.ways(client).into_iter().filter(self.opened_by(&all)).map(|way| f64::from(way.share)).fold(0.0, f64::max)
+    /// To the best of these bureaus.
+    pub fn share(&self, client: &Client, bureaus: impl Iterator<Item = usize>) -> f64 {
+        let (all, starts_us, mut best) = (Landmarks::from_iter(0..self.landmarks), self.starts_us(client), 0.0);
+        for bureau in bureaus {
+            if best < AMPLE_SHARE {
+                let better = self.ways_to(client, &starts_us, bureau).into_iter().filter(|way| way.share > best);
+                best = better.filter(self.opened_by(&all)).map(|way| way.share).fold(best, f32::max);
+            }
+        }
+        best.into()
     }
 
     /// A test of whether a way is open with only these landmarks.
@@ -144,17 +151,26 @@ impl<'a> Best<'a> {
         })
     }
 
-    /// Every way to begin a circuit that proves some of a client's round trips.
-    pub fn ways(&self, client: &Client) -> Vec<Way> {
-        let (network, asked) = (self.network, self.network.goal(client).policy);
-        let (first, endpoint) = (self.sites.len() - self.anchors.len(), self.landmarks + client.endpoint.unwrap_or(0));
-        let policy = self.policies.iter().position(|it| it.0 == once(&asked)).expect("every client's is known");
-        let mut links_us = network.mean_links_us(client.place, &self.sites[..first]);
+    /// From the client to each site by way of one volunteer, and of two.
+    fn starts_us(&self, client: &Client) -> [Vec<f64>; 2] {
+        let first = self.sites.len() - self.anchors.len();
+        let mut links_us = self.network.mean_links_us(client.place, &self.sites[..first]);
         links_us.iter_mut().for_each(|link_us| *link_us += crate::network::last_mile_us(client));
-        // From the client to each site by way of one volunteer, of two, and of three.
         let onward = |times: &[f64]| Vec::from_iter(self.rtts_us.iter().map(|row| least_sum(&times[..first], row)));
         let by_one = onward(&links_us);
         let by_two = onward(&by_one);
+        [by_one, by_two]
+    }
+
+    /// Every way to begin a circuit that proves some of a client's round trips.
+    pub fn ways(&self, client: &Client) -> Vec<Way> {
+        self.ways_to(client, &self.starts_us(client), client.endpoint.unwrap_or(0))
+    }
+
+    fn ways_to(&self, client: &Client, [by_one, by_two]: &[Vec<f64>; 2], bureau: usize) -> Vec<Way> {
+        let (network, asked) = (self.network, self.network.goal(client).policy);
+        let (first, endpoint) = (self.sites.len() - self.anchors.len(), self.landmarks + bureau);
+        let policy = self.policies.iter().position(|it| it.0 == once(&asked)).expect("every client's is known");
         let by_three_us = least_sum(&by_two[..first], &self.rtts_us[first + endpoint]);
 
         let hers = |slack_us, volunteers: usize| network.share_in_time(slack_us, volunteers + 1, Some(client)) as f32;

@@ -46,12 +46,11 @@ pub fn measure(world: &World, settings: Settings, arguments: &Arguments) -> anyh
     network.survey_for(arguments.survey_s);
     let (best, planning) = (Best::new(&network), Planning::new(settings));
     let play = |(seed, client): (usize, &Client)| {
-        let (random, at) =
-            (&mut StdRng::seed_from_u64(seed as u64), |endpoint| Client { endpoint: Some(endpoint), ..client.clone() });
+        let random = &mut StdRng::seed_from_u64(seed as u64);
         let best = match arguments.any_bureau {
             _ if arguments.quick => 0.0,
-            true => (0..world.endpoints.len()).map(|endpoint| best.share(&at(endpoint))).fold(0.0, f64::max),
-            false => best.share(client),
+            true => best.share(client, 0..world.endpoints.len()),
+            false => best.share(client, [client.endpoint.unwrap_or(0)].into_iter()),
         };
         let mut outcome = Outcome { best, ..play(&network, &planning, client, arguments.any_bureau, random) };
         outcome.foreseen = !arguments.quick && is_foreseen(&network, &planning, client, arguments.any_bureau, random);
