@@ -70,7 +70,7 @@ def in_time_by_second(report: dict[str, Any], history: Path) -> list[float]:
     offers: dict[object, list[tuple[int, Any]]] = defaultdict(list)
     with history.open(encoding="utf-8") as file:
         for trip in map(json.loads, file):
-            saved_us = trip["saved_us"] if trip["outcome"] == "proved" else None
+            saved_us = trip["saved_us"] if trip["outcome"] == "proved" and "waived" not in trip else None
             offers[trip.get("retry_of") or trip["id"] or object()].append((trip["offered_us"], saved_us))
     saved, in_time = Counter[int](), Counter[int]()
     for attempts in offers.values():
@@ -137,8 +137,9 @@ def write_world(options: argparse.Namespace, world_options: list[str], world: Pa
     scale = options.scale * (0.1 if options.row == "deaths" else 1)
     command = [options.written_by or options.alibi, "lab", "world", name, f"--scale={scale}", *world_options]
     subprocess.run([*command, "--out", world], check=True, stdout=sys.stderr)
-    if options.written_by and "--uploads" not in world_options:
-        drop_column(world / "clients.csv", "uploads")
+    for column in ("uploads", "anyway"):
+        if options.written_by and f"--{column}" not in world_options:
+            drop_column(world / "clients.csv", column)
     if options.warmup_s is not None:
         settings = world / "world.toml"
         text = re.sub(r"(?m)^warmup_s = .*", f"warmup_s = {options.warmup_s}", settings.read_text(encoding="utf-8"))

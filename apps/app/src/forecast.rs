@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use alibi_client::{Bureaus, Client, Profile, Refusal, Reporter, Settings};
-use alibi_proof::{Country, Policy};
+use alibi_proof::{Country, Policy, Waiver};
 use alibi_protocol::advice::{LastMile, Purpose};
 use serde::Serialize;
 
@@ -12,6 +12,8 @@ pub struct Forecast {
     /// Those that her items may go to.
     bureaus: Vec<Chance>,
     in_the_way: Vec<Country>,
+    /// What sending anyway should waive, if no bureau is provable.
+    waiver: Option<Waiver>,
 }
 
 #[derive(Serialize)]
@@ -39,5 +41,6 @@ pub async fn ask(reporter: &Reporter, never: BTreeSet<Country>, link: LastMile) 
         problem: chance.spare_us.as_ref().err().map(alibi_client::forecast_problem),
         spare_us: chance.spare_us.ok(),
     });
-    Ok(Some(Forecast { bureaus: bureaus.collect(), in_the_way: told.in_the_way }))
+    let waiver = told.waiver.filter(|waiver| !waiver.never_twice);
+    Ok(Some(Forecast { bureaus: bureaus.collect(), in_the_way: told.in_the_way, waiver }))
 }

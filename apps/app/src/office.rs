@@ -31,6 +31,8 @@ pub struct Office {
     pub postings: Postings,
     tend_now: Notify,
     ask_now: Notify,
+    /// The policy that she has consented to waive parts of, for the next asking alone.
+    ask_anyway: Mutex<Option<Avoided>>,
     expect_replies: Notify,
 }
 
@@ -38,9 +40,9 @@ impl Office {
     pub fn new(reporter: Reporter, view: watch::Sender<View>, closing: CancellationToken) -> Self {
         let lender = Lender::bind(reporter.clone(), closing.clone());
         let lender = lender.inspect_err(|why| tracing::warn!("commands cannot get your key from this app: {why}"));
-        let (postings, tend_now, ask_now, expect_replies) = Default::default();
+        let (postings, tend_now, ask_now, ask_anyway, expect_replies) = Default::default();
         let (home, key, lender) = (reporter.home, reporter.identity, Mutex::new(lender.ok()));
-        let office = Self { home, key, view, lender, closing, postings, tend_now, ask_now, expect_replies };
+        let office = Self { home, key, view, lender, closing, postings, tend_now, ask_now, ask_anyway, expect_replies };
         office.look();
         office
     }
@@ -112,6 +114,12 @@ impl Office {
         Ok(())
     }
 
+    /// The same, and that one asking may waive what cannot be proved.
+    pub fn ask_anyway(&self) -> anyhow::Result<()> {
+        *self.ask_anyway.lock() = Some(Avoided::for_replies(&self.reporter()?));
+        self.ask()
+    }
+
     pub fn posted(&self) {
         self.look();
         self.tend_now.notify_one();
@@ -175,8 +183,13 @@ impl Office {
         self.show(|view| view.asking.is_under_way = true);
         let host = UnderPolicy(self, Avoided::for_replies(reporter));
         self.look();
-        let (trouble, unproved) = match Mailbox::of(reporter).collect(Settings::default(), None, &host).await {
+        let anyway = self.ask_anyway.lock().take().is_some_and(|policy| policy == host.1);
+        let (trouble, unproved) = match Mailbox::of(reporter).collect(Settings::default(), None, anyway, &host).await {
             Ok(mut collected) => {
+                self.show(|View { asking, .. }| {
+                    asking.waived = asking.waived.take().unwrap_or_default().and(&collected.waived).if_any().cloned();
+                    asking.would_waive = collected.would_waive().if_any().filter(|_| !anyway).cloned();
+                });
                 if !collected.new.is_empty() {
                     // An editor who replies has fetched the item.
                     self.tend_now.notify_one();

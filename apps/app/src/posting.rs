@@ -40,6 +40,9 @@ pub struct Letter {
     message: String,
     /// As the page showed them when she posted, whatever another tab or a command has saved since.
     never: BTreeSet<Country>,
+    /// Her consent, for this item, to waive those that cannot be proved.
+    #[serde(default)]
+    anyway: bool,
     /// For each file or folder that she added, its files' paths and sizes.
     files: Vec<Vec<(String, u64)>>,
     /// An item in her outbox whose files go too.
@@ -68,7 +71,7 @@ enum Step {
 /// Returns a ticket. Nothing is posted until that is given to [`finish`].
 pub fn begin(
     office: &Arc<Office>,
-    Letter { story, message, never, mut files, earlier }: Letter,
+    Letter { story, message, never, anyway, mut files, earlier }: Letter,
 ) -> anyhow::Result<u32> {
     let (reporter, (steps, queue)) = (office.reporter()?, mpsc::channel(1));
     let next = stream::unfold((queue, office.closing.clone()), async |(mut queue, closing)| {
@@ -79,7 +82,8 @@ pub fn begin(
         };
         Some((part, (queue, closing)))
     });
-    let profile = reporter.profile(avoiding(never, &reporter.settings), Some(story))?;
+    let mut profile = reporter.profile(avoiding(never, &reporter.settings), Some(story))?;
+    profile.anyway = anyway.into();
     let (again, mut unsealed) = io::pipe()?;
     if let Some(id) = earlier {
         let mut parcel = Outbox::of(&reporter).parcel(id).context("your earlier item's files cannot go")?;

@@ -59,6 +59,8 @@ pub fn all(door: Arc<Door>) -> Router {
         .route("/items/{id}/message", get(message))
         .route("/remove", post(remove))
         .route("/resume", post(resume))
+        .route("/anyway", post(send_anyway))
+        .route("/ask-anyway", post(async |door: State| Answer::Ok(door.office()?.ask_anyway()?)))
         .route("/hurry", post(async |door: State| Answer::Ok(door.office().map(|office| office.hurry())?)))
         .route("/ask", post(async |door: State| Answer::Ok(door.office()?.ask()?)))
         .route("/find-hosts", post(find_hosts))
@@ -181,6 +183,10 @@ async fn remove(door: State, Json(id): Json<ItemId>) -> Answer<()> {
 
 async fn resume(door: State, Json(id): Json<ItemId>) -> Answer<()> {
     Ok(door.office()?.change_outbox(move |outbox| outbox.resume_one(id)).await?)
+}
+
+async fn send_anyway(door: State, Json(id): Json<ItemId>) -> Answer<()> {
+    Ok(door.office()?.change_outbox(move |outbox| outbox.send_anyway(&id.to_string()).map(drop)).await?)
 }
 
 async fn find_hosts(door: State) -> Answer<()> {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use alibi_client::{Refusal, Reporter, passphrase};
 use alibi_newsroom::mail::{Fallen, Fetched, Item, Mailbox, Outbox, Reply, State};
 use alibi_places::describe;
-use alibi_proof::{Country, Policy};
+use alibi_proof::{Country, Policy, Waiver};
 use alibi_protocol::mail::ItemId;
 use alibi_records::Disowned;
 use serde::Serialize;
@@ -74,6 +74,9 @@ pub struct Posted {
     files_bytes: u64,
     pub opening: String,
     policy: Avoided,
+    anyway: bool,
+    waived: Option<Waiver>,
+    would_waive: Option<Waiver>,
     state: State,
     /// Whether it waits because nothing answered.
     is_offline: bool,
@@ -100,6 +103,10 @@ pub struct Asking {
     /// At her `--stop-after`, so the app asks no more by itself.
     pub has_stopped: bool,
     pub passed_over: Vec<String>,
+    /// All that any asking has waived since the app started.
+    pub waived: Option<Waiver>,
+    /// What asking anyway would waive, if a bureau could not be asked for want of that.
+    pub would_waive: Option<Waiver>,
     /// When every bureau last answered, in milliseconds since 1970.
     pub answered_ms: Option<u64>,
     /// Of all asking since the app started.
@@ -131,6 +138,9 @@ impl Posted {
             files_bytes,
             opening,
             policy: Avoided::of(item.policy()),
+            anyway: item.anyway,
+            waived: item.waived().if_any().cloned(),
+            would_waive: item.would_waive().cloned(),
             state,
             is_offline,
             has_left: item.has_left(),

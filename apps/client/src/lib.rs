@@ -19,7 +19,7 @@ mod driver;
 mod platform;
 
 pub use alibi_engine::{
-    Bureaus, Event, Flow, Hiding, Offer, Outlook, Profile, Refusal, RestNews, bureau_names, retrying,
+    Bureaus, Consent, Event, Flow, Hiding, Offer, Outlook, Profile, Refusal, RestNews, bureau_names, retrying,
 };
 pub use alibi_prover::DEFAULT_MAX_UNPROVED;
 pub use app::forecast::forecast_problem;

@@ -138,6 +138,9 @@ impl Folder {
                 ),
                 Found::Not => bail!("It FAILS: it is none of the item's files, or not the one of that name"),
             };
+            if let Some(waived) = certified.word.waived.if_any() {
+                bail!("It FAILS: it is the item's, but its sender waived {waived}");
+            }
             ensure!(
                 facts.content_proved,
                 "It FAILS: it is the item's, but not all of the content is shown to be Proved"

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
 use alibi_onion::CHUNK_BYTES;
-use alibi_proof::{Speed, Timing, Timings, Verdict};
+use alibi_proof::{Speed, Timing, Timings, Verdict, Waiver};
 use alibi_protocol::Findings;
 use alibi_protocol::advice::Forecast;
 use alibi_protocol::service::{Reply, Request};
@@ -42,8 +42,16 @@ impl Offer {
 pub enum Event {
     /// No payload left, and none will.
     Refused { tag: u64, cause: Refusal },
-    /// The first payload cell is leaving.
-    Sent { tag: u64, id: ClaimId, relays: Vec<PublicKey>, instance: PublicKey, snapshot: u64, shard: u16 },
+    /// The first payload cell is leaving. Its verdict will say nothing of what is `waived`.
+    Sent {
+        tag: u64,
+        id: ClaimId,
+        relays: Vec<PublicKey>,
+        instance: PublicKey,
+        snapshot: u64,
+        shard: u16,
+        waived: Waiver,
+    },
     /// A reply never waits for its verdict.
     Replied { tag: u64, reply: Reply },
     /// It is Unproved, and has been counted against its circuit. This comes at most once.
@@ -95,6 +103,7 @@ pub struct Outlook {
     pub rtt: Duration,
     /// That RTT and what its tightest stage has to spare under never-once, if the policy asks for it.
     pub max_rtt: Option<Duration>,
+    pub waived: Waiver,
     pub landmarks: usize,
     pub timing: Timing,
     /// How long a request waits before it leaves, under [`Timing::Echo`].

@@ -22,7 +22,7 @@ mod turn;
 
 pub use engine::Core;
 pub use event::{Event, Flow, Offer, Outlook, RestNews};
-pub use profile::{Bureaus, Hiding, Profile, bureau_names};
+pub use profile::{Bureaus, Consent, Hiding, Profile, bureau_names};
 pub use refusal::Refusal;
 pub use routing::chooser;
 pub use routing::dial::{outside, why_forbidden};

@@ -5,8 +5,8 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use alibi_base::{BadInput, Identity, Private};
-use alibi_proof::{Point, Policy, Timing};
-use alibi_protocol::advice::Purpose;
+use alibi_proof::{Point, Policy, Timing, Waiver};
+use alibi_protocol::advice::{self, Purpose};
 use alibi_protocol::{Bureau, Contacts};
 use alibi_records::receipts::{Day, ItemTag};
 use serde::{Deserialize, Serialize};
@@ -21,10 +21,14 @@ pub struct Profile {
     pub bureaus: Bureaus,
     /// Where to start from, besides the contacts that earlier runs cached.
     pub contacts: Arc<Contacts>,
+    /// All of it, waived or not.
     pub policy: Policy,
+    /// What she lets be waived, if it cannot be proved.
+    pub anyway: Consent,
+    /// What is waived from the start. An item's tag stands for it, so such a session waives no more, and is refused instead.
+    pub waived: Waiver,
     /// Her consent to start through a relay in a forbidden region, if she knows no other. It sees her address, and no payload.
     pub start_anywhere: bool,
-    /// Under [`Purpose::SendAnyway`] no round trip is Proved, and only a count that she gave stops a circuit.
     pub purpose: Purpose,
     /// The count that she gave, if any.
     pub max_unproved: Option<u32>,
@@ -38,6 +42,23 @@ pub struct Profile {
     pub first_day: Day,
     /// The address to send from, if one socket serves many. With `None`, the driver watches the machine's network.
     pub local_ip: Option<Private<IpAddr>>,
+}
+
+/// It is given for one item, command or proxy, and is no setting.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Consent {
+    #[default]
+    None,
+    /// Her countries and areas.
+    Regions,
+    /// Never-twice too. That is for one message: a country that sees both ends of any more can match them.
+    Everything,
+}
+
+impl From<bool> for Consent {
+    fn from(is_given: bool) -> Self {
+        if is_given { Self::Regions } else { Self::None }
+    }
 }
 
 /// Where her payload may go. Of several, the client takes one that can be proved and that has the service.
@@ -57,6 +78,13 @@ pub struct Hiding {
 }
 
 impl Profile {
+    /// What she waives after this refusal, if she has consented, and that is more than she has `waived`.
+    pub fn waiver_after(&self, waived: &Waiver, refusal: &advice::Refusal) -> Option<Waiver> {
+        let grown = waived.and(refusal.waiver.as_ref()?).within(&self.policy);
+        let is_allowed = self.anyway == Consent::Everything || self.anyway == Consent::Regions && !grown.never_twice;
+        (is_allowed && grown.parts() > waived.parts()).then_some(grown)
+    }
+
     pub fn hidden_from(&self) -> Hiding {
         Hiding { policy: self.policy.clone(), yields: self.start_anywhere }
     }

@@ -170,8 +170,12 @@ fn held_to(statement: &Statement, mut word: Word) -> Word {
     if word.since > statement.first_day() {
         (word.attempts, word.rests_on) = (word.attempts.doubting(Doubt::Loss), None);
     }
-    if statement.origin.is_some_and(|origin| !origin.has_policy(&word.policy)) {
-        word.attempts = word.attempts.doubting(Doubt::OtherTerms);
+    if let Some(origin) = &statement.origin {
+        if !origin.has_policy(&word.policy) || origin.waived != word.waived {
+            word.attempts = word.attempts.doubting(Doubt::OtherTerms);
+        }
+        word.waived = word.waived.and(&origin.waived);
+        origin.past.limit(&mut word.attempts, &mut word.rests_on);
     }
     word
 }
@@ -214,6 +218,7 @@ impl Certified<'_> {
 pub fn describe_facts(content: Content, speed: Speed, attempts: &Attempts) -> String {
     let content = match content {
         Content::Proved => &format!("all content Proved {speed}"),
+        Content::Waived => &format!("all content Proved {speed} EXCEPT for what was waived"),
         Content::NotKnown => "content NOT KNOWN to be Proved",
         Content::NotProved => "content NOT all Proved",
     };
@@ -229,7 +234,11 @@ impl fmt::Display for Certified<'_> {
         writeln!(f, "Story      {:?}", self.certificate.statement.story)?;
         writeln!(f, "Files      {}, counting the message", self.certificate.statement.files)?;
         writeln!(f, "Sent       {first_day} to {last_day}")?;
-        writeln!(f, "Policy     {}", alibi_places::describe(policy).replace(char::is_control, " "))?;
+        let proved = if policy.asks_nothing() { "nothing is left".into() } else { alibi_places::describe(policy) };
+        writeln!(f, "Policy     {}", proved.replace(char::is_control, " "))?;
+        if let Some(waived) = self.word.waived.if_any() {
+            writeln!(f, "           {}", waived.warning())?;
+        }
         writeln!(f, "Attempts   {} by {given_on}, with {} round trips Proved", attempts.sessions, attempts.proved)?;
         if matches!(self.certificate.log, LogsWord::Released(_)) {
             writeln!(

@@ -42,6 +42,8 @@ pub struct Checked {
     pub speeds: BTreeMap<Speed, u64>,
     /// How many of the Proved rest on the rule of releases up to 0.6.0.
     pub by_released_rule: u64,
+    /// All that the reporters of those round trips waived.
+    pub waived: alibi_proof::Waiver,
     /// Whether only a key of the log's that has since been retired vouches for some line, or for a permit.
     pub is_by_retired_key: bool,
     /// The first few round trips, each with its stages.
@@ -84,10 +86,13 @@ impl Checked {
             *self.speeds.entry(speed).or_default() += 1;
         }
         *if verdict.is_proved() { &mut self.proved } else { &mut self.unproved } += 1;
+        let waived = circuit.context().session.waived.if_any();
+        waived.into_iter().for_each(|waived| self.waived = self.waived.and(waived));
         if self.described.len() < NAMED {
             let id = ClaimId { session: circuit.session(), seq: claim.seq };
             let proved = || format!("Proved {}", circuit.speed(claim));
             let verdict = verdict.reason().map_or_else(proved, |reason| format!("Unproved: {reason}"));
+            let verdict = waived.into_iter().fold(verdict, |it, waived| format!("{it}; {}", waived.warning()));
             let timed = circuit.terms().zip(claim.measured.ok());
             let stages = timed.map(|(terms, timings)| describe_stages(circuit.context(), terms, &timings));
             let printable = |stage: String| stage.replace(char::is_control, " ");

@@ -45,6 +45,8 @@ impl Miss {
 pub enum Outcome {
     /// Its proof rests on an anchor that the operator has disowned.
     Disowned,
+    /// Its reporter waived some of the policy that it is held to.
+    Waived,
     /// It was sent under another policy, and its circuit or its times cannot prove the one asked for.
     WeakerPolicy,
     /// It rests on its reporter's clock, and the editor requires `echo`.
@@ -61,6 +63,7 @@ impl Outcome {
     pub fn name(self) -> &'static str {
         match self {
             Self::Disowned => "Disowned anchor",
+            Self::Waived => "Waived",
             Self::WeakerPolicy => "Weaker policy",
             Self::OwnClock => "Own clock",
             Self::OldBorders => "Old borders",
@@ -120,6 +123,11 @@ impl Assessor {
     pub fn assess(&self, circuit: &Circuit, claim: &Claim, logged: Verdict, is_disowned: bool) -> (Outcome, i64) {
         if is_disowned && logged.is_proved() {
             return (Outcome::Disowned, 0);
+        }
+        // A receipt's own policy is what its reporter wanted, and not only what she could prove.
+        let waived = &circuit.context().session.waived;
+        if !waived.is_empty() && self.asked.as_ref().is_none_or(|asked| !waived.within(asked).is_empty()) {
+            return (Outcome::Waived, 0);
         }
         if self.requires_echo && !matches!(circuit.context().basis, Basis::Stages { timing: Timing::Echo, .. }) {
             return (Outcome::OwnClock, 0);

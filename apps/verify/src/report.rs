@@ -5,7 +5,7 @@ use std::fmt;
 
 use alibi_base::Hash;
 use alibi_places::describe;
-use alibi_proof::{Country, Policy, Reason, Speed};
+use alibi_proof::{Country, Policy, Reason, Speed, Waiver};
 use alibi_records::Disowned;
 use alibi_records::receipts::{ClaimId, Day, Filter, Shift};
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,7 @@ pub enum Fault {
     NewWitnesses,
     OtherCase,
     NoSnapshot,
+    Waived,
     Unproved,
 }
 
@@ -71,6 +72,7 @@ impl Fault {
             Self::NoReceipts => "There are no receipts at all",
             Self::Unproved => "Unproved round trips",
             Self::WeakerPolicy => "Round trips under a weaker policy, which do not prove this one",
+            Self::Waived => "Round trips whose reporters waived some of this policy",
             Self::OwnClock => "Round trips that rest on the reporter's own clock, although echo is required",
             Self::OldBorders => "Round trips Proved under superseded borders, which the newest would not prove",
             Self::Gap => "Round trips with no receipt",
@@ -123,9 +125,13 @@ pub struct Report {
     pub shifted: BTreeMap<Hash, Vec<Shift>>,
     /// How many of the Unproved exposed no content, since they carried pieces of items whose keys never left.
     pub keyed: BTreeMap<Miss, u64>,
-    /// The files and other items that sessions name, and those whose content is shown to be Proved in those sessions.
+    /// The files and other items that sessions name, and those whose content is shown to be Proved in those sessions,
+    /// with no waiver.
     pub items: u64,
     pub items_with_content_proved: u64,
+    /// All that any session waived, whether or not the audit asks for it.
+    #[serde(skip_serializing_if = "Waiver::is_empty")]
+    pub waived: Waiver,
     pub sessions: u64,
     pub reporters: u64,
     /// The first and last day of the receipts.
@@ -163,16 +169,18 @@ impl Report {
         self.faults.get(&Fault::Disowned).map_or(0, |finding| finding.count)
     }
 
-    /// `passed` or `FAILED`, and never a bare `passed` if that rests on a tolerance.
+    /// `passed` or `FAILED`, and never a bare `passed` if that rests on a tolerance, or anything was waived.
     pub fn outcome(&self) -> String {
         let unproved = self.receipts() - self.proved;
         let tolerated = [(unproved, "Unproved"), (self.cut.count, "of its sessions cut short")];
         let tolerated =
             Vec::from_iter(tolerated.iter().filter(|it| it.0 > 0).map(|(count, what)| format!("{count} {what}")));
+        let waived = self.waived.if_any().map(|it| format!(", but says nothing of what was waived: {it}"));
+        let waived = waived.unwrap_or_default();
         match (self.passed(), tolerated.is_empty()) {
             (false, _) => "FAILED".into(),
-            (true, true) => "passed".into(),
-            (true, false) => format!("passed only within a tolerance, with {}", tolerated.join(" and ")),
+            (true, true) => format!("passed{waived}"),
+            (true, false) => format!("passed only within a tolerance, with {}{waived}", tolerated.join(" and ")),
         }
     }
 
@@ -217,6 +225,9 @@ impl fmt::Display for Report {
         writeln!(f, "Audit {}.\n", self.outcome())?;
         writeln!(f, "Covers     {}", self.scope)?;
         writeln!(f, "Policy     {}", self.policy.as_ref().map_or("each receipt's own".into(), describe))?;
+        if let Some(waived) = self.waived.if_any() {
+            writeln!(f, "Waived     {waived}, by some sessions")?;
+        }
         if self.requires_echo {
             writeln!(f, "Timing     echo is required")?;
         }
@@ -246,6 +257,9 @@ impl fmt::Display for Report {
         if self.items > 0 {
             let (items, proved, keyed) = (self.items, self.items_with_content_proved, self.keyed.values().sum::<u64>());
             writeln!(f, "Items      {items}, and all the content of {proved} went by Proved round trips")?;
+            if !self.waived.is_empty() {
+                writeln!(f, "           That leaves out any that was sent with a waiver")?;
+            }
             if self.scope.from.or(self.scope.to).is_some() {
                 writeln!(f, "           That leaves out any attempt at them on other days")?;
             }

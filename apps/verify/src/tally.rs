@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use alibi_base::PublicKey;
-use alibi_proof::{Country, Reason, Speed, Verdict};
+use alibi_proof::{Country, Reason, Speed, Verdict, Waiver};
 use alibi_records::receipts::{
     Body, Circuit, Claim, ClaimId, Content, Context, Day, FIRST_LENT_OPENING, Filter, ItemMark, SessionId, Shift,
     UNKNOWN_COUNT, same_story,
@@ -57,6 +57,7 @@ struct Session {
     /// That item's. With none, it may have had attempts on any day.
     first_day: Option<Day>,
     needs_every_receipt: bool,
+    waived: Waiver,
     receipts: Standing<Kind>,
     /// An honest client signs one.
     counts: BTreeSet<u64>,
@@ -196,6 +197,7 @@ impl Tally {
                 item,
                 first_day: circuit.context().session.first_day,
                 needs_every_receipt: circuit.context().needs_every_receipt(),
+                waived: circuit.context().session.waived.clone(),
                 receipts,
                 counts,
                 opened,
@@ -278,13 +280,15 @@ impl Tally {
         for (item, session) in sessions.iter().filter_map(|(_, session)| Some((session.item?, session))) {
             let (content, has_proof) = items.entry(item).or_insert((Content::Proved, false));
             // An earlier attempt may lie before the days that were read.
-            *content = session.content().given(report.scope.from <= session.first_day).min(*content);
+            *content =
+                session.content().under(&session.waived).given(report.scope.from <= session.first_day).min(*content);
             *content = content.given(report.unheard_bureaus.is_empty() || !session.needs_every_receipt);
             *has_proof |= session.receipts.counts().any(|(kind, _)| kind.is_proved);
         }
         let is_proved = |(content, has_proof): &&(Content, bool)| content.given(*has_proof && is_log_whole).is_proved();
         report.items = items.len() as u64;
         report.items_with_content_proved = items.values().filter(is_proved).count() as u64;
+        report.waived = sessions.iter().fold(Waiver::default(), |all, (_, session)| all.and(&session.waived));
         report.sessions = sessions.len() as u64;
         report.reporters = sessions.iter().map(|(_, session)| session.reporter).collect::<BTreeSet<_>>().len() as u64;
         if report.receipts() == 0 {
@@ -333,6 +337,9 @@ impl Failures {
             if let (Outcome::Disowned | Outcome::Missed(Miss::Doubtful), Some(why)) = (outcome, &failure.objection) {
                 return format!("{id}: {why}");
             }
+            if outcome == Outcome::Waived {
+                return format!("{id}, which waived {}", context.session.waived);
+            }
             if outcome == Outcome::OwnClock {
                 return format!("{id}, of reporter {:.12}", context.session.client);
             }
@@ -357,6 +364,7 @@ impl Failures {
                 report.misses.insert(kind, finding);
             }
             Outcome::Disowned => drop(report.faults.insert(Fault::Disowned, finding)),
+            Outcome::Waived => drop(report.faults.insert(Fault::Waived, finding)),
             Outcome::OwnClock => drop(report.faults.insert(Fault::OwnClock, finding)),
             Outcome::OldBorders => drop(report.faults.insert(Fault::OldBorders, finding)),
             _ => drop(report.faults.insert(Fault::WeakerPolicy, finding)),

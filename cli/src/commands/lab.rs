@@ -61,6 +61,9 @@ pub enum Lab {
         /// Every client's requests are pieces of an upload, under the default count
         #[arg(long)]
         uploads: bool,
+        /// Every client waives the countries that she cannot prove
+        #[arg(long)]
+        anyway: bool,
         /// No landmark or endpoint is stated steady, so none may carry payload
         #[arg(long)]
         not_steady: bool,
@@ -169,6 +172,7 @@ fn lab(command: Lab) -> anyhow::Result<ExitCode> {
             any_bureau,
             all_virtual,
             uploads,
+            anyway,
             not_steady,
         } => {
             let pings = pings.map(std::path::absolute).transpose()?;
@@ -185,6 +189,7 @@ fn lab(command: Lab) -> anyhow::Result<ExitCode> {
                     any_bureau,
                     all_virtual,
                     uploads,
+                    anyway,
                     not_steady,
                 },
             );

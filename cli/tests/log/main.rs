@@ -82,8 +82,15 @@ impl Newsroom {
 
     fn session(&self, identity: Identity, shard: u16, story: &str, policy: Policy) -> Reporter {
         let nonce = *Identity::generate().seed().first_chunk().unwrap();
-        let session =
-            Session { client: identity.public(), nonce, shard, story: Some(story.into()), item: None, first_day: None };
+        let session = Session {
+            client: identity.public(),
+            nonce,
+            shard,
+            story: Some(story.into()),
+            item: None,
+            first_day: None,
+            waived: Default::default(),
+        };
         let [entry, exit] = [1, 3].map(|key| [Hop::Volunteer(PublicKey([key; 32]))]);
         let hops = entry.into_iter().chain(self.landmarks.iter().map(Hop::of)).chain(exit);
         Reporter::new(identity, session, policy, hops.collect(), &self.endpoint.1).unwrap()

@@ -24,6 +24,7 @@ mod renaming;
 mod round;
 mod stopping;
 mod verifying;
+mod waiving;
 
 use std::fs;
 use std::net::TcpStream;

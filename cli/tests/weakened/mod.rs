@@ -7,6 +7,7 @@ mod madrid;
 mod rests;
 mod stages;
 mod tcp;
+mod waivers;
 
 use alibi_judge::Fault;
 use alibi_world::{Node, World};

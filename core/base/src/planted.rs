@@ -59,6 +59,10 @@ pub enum Fault {
     RestUnderNeverTwice,
     /// Any round trip passes for a piece.
     AllArePieces,
+    /// Circuits may pass through relays in a country that is waived.
+    WaivedRelays,
+    /// What a client signs leaves out her waiver.
+    WaiverUntold,
     // No world shows the rest to the judge, so `tools/planted-bugs` names a test that catches each.
     /// The first stage allows nothing for her travel.
     NoTravel,

@@ -20,6 +20,7 @@ mod terms;
 mod timings;
 mod twice;
 mod verdict;
+mod waiver;
 
 pub use borders::Borders;
 pub use country::Country;
@@ -33,6 +34,7 @@ pub use terms::Terms;
 pub use timings::{StageTimes, Timing, Timings};
 pub use twice::LegLimits;
 pub use verdict::{Reason, Verdict};
+pub use waiver::Waiver;
 
 /// 0.69 c, rounded up. The fastest solid-core fibre runs at 0.685 c.
 pub const SPEED_M_PER_S: u32 = 206_856_797;

@@ -83,7 +83,7 @@ impl Policy {
 
     /// Checks all that does not depend on a border set, and returns the margin.
     pub fn check(&self) -> Result<Margin, Reason> {
-        if !self.never_once() && !self.never_twice {
+        if self.asks_nothing() {
             return Err(Reason::EmptyPolicy);
         }
         if self.areas.len() > Self::MOST_AREAS

@@ -55,6 +55,7 @@ impl Gate {
     /// It `is_piece` only if all of its content is under a key that is destroyed unless it is Proved.
     pub fn passed(&self, course: &Course, session: &mut Session, is_piece: bool, counts: &mut Counts) -> InFlight {
         let lease = self.0.filter(|lease| lease.link == course.link).expect("payload leaves only under a clearance");
+        let is_piece = is_piece && !course.is_anyway();
         InFlight::new(session.number(course), lease, course, counts.sent(course.context().relays(), is_piece))
     }
 }

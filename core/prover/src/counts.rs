@@ -300,7 +300,8 @@ impl Counts {
         now: Stamp,
     ) -> Counted {
         self.rests_mut(relays).zip(place).into_iter().for_each(|(rests, place)| rests.unproved(place, cells));
-        if !self.only_rests(place) {
+        // Only a count of her own stops a circuit that is to prove nothing.
+        if !self.only_rests(place) && (reason != Reason::SentAnyway || self.max_unproved.is_some()) {
             return self.unproved(relays, reason, cells, now);
         }
         (self.unproved, self.last_reason) = (self.unproved.saturating_add(1), reason);

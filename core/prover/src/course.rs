@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use alibi_base::planted::{Fault, planted};
 use alibi_base::{Delivery, Identity, Stamp};
 use alibi_onion::client::{Hop, LinkLoss, Route};
 use alibi_onion::{Binding, ClientCircuit, LinkId, Outgoing};
-use alibi_proof::{Borders, Policy, Reason, Terms, Timing};
+use alibi_proof::{Borders, Policy, Reason, Terms, Timing, Timings};
 use alibi_records::receipts::{self, AllClear, Anchor, Basis, Context, Link, Run, SessionId};
 use alibi_records::snapshot::{CircuitKey, Entry};
 use rand::CryptoRng;
@@ -20,6 +21,7 @@ pub struct Course {
     pub(crate) link: LinkId,
     pub(crate) session: SessionId,
     context: Arc<Sealed>,
+    /// If it is [sent anyway](Self::is_anyway), those of her whole policy, which then only say what is too fast.
     terms: Terms,
     timing: Timing,
     anyway: bool,
@@ -34,8 +36,6 @@ pub struct Course {
 pub struct Tuning {
     pub timing: Timing,
     pub link: Link,
-    /// It need not be able to prove, and all its round trips are Unproved.
-    pub anyway: bool,
     pub ipv6_only: bool,
     /// As in [`Route`].
     pub tolerant: bool,
@@ -44,7 +44,8 @@ pub struct Tuning {
 }
 
 impl Course {
-    /// Starts a circuit through `nodes`, which are its relays and then its endpoint, unless it could never prove.
+    /// Starts a circuit through `nodes`, which are its relays and then its endpoint, unless it could never prove
+    /// what the session's waiver leaves of her `policy`.
     pub fn build(
         session: &receipts::Session,
         policy: &Policy,
@@ -54,24 +55,33 @@ impl Course {
         random: &mut impl CryptoRng,
         hello: impl FnOnce(&Binding) -> Vec<u8>,
     ) -> Result<(Self, ClientCircuit), Reason> {
-        let (borders, Tuning { timing, link, anyway, ipv6_only, tolerant, expected_rtt, brisk }) =
-            (Borders::current(), tuning);
+        let (borders, Tuning { timing, link, ipv6_only, tolerant, expected_rtt, brisk }) = (Borders::current(), tuning);
         let (endpoint, relays) = nodes.split_last().ok_or(Reason::PastLimits)?;
         let anchors = Vec::from_iter(nodes.iter().filter(|node| node.is_anchor()).cloned());
         if !anchors.iter().all(Entry::is_steady) {
             return Err(Reason::NotSteady);
         }
         let (name, anchor) = endpoint.endpoint_name().zip(Anchor::of(endpoint)).ok_or(Reason::AnchorsNotInSnapshot)?;
+        // No time keeps a circuit out of a region that is waived, so this must, whatever the planner says.
+        if !session.waived.is_empty() && policy.never_once() && !planted(Fault::WaivedRelays) {
+            let regions = borders.regions(policy)?;
+            if regions.touches(anchor.disc) || relays.iter().any(|relay| regions.touches(relay.place().into())) {
+                return Err(Reason::PastLimits);
+            }
+        }
+        let rest = policy.without(&session.waived);
+        let anyway = rest.asks_nothing();
         let context = Context {
             session: session.clone(),
-            policy: policy.clone(),
+            policy: rest,
             borders: borders.hash(),
             endpoint_name: name.to_owned(),
             endpoint: anchor,
             hops: relays.iter().map(receipts::Hop::of).collect(),
             basis: Basis::Stages { timing, link },
         };
-        let terms = Terms::new(borders, policy, &Vec::from_iter(context.anchors().map(|anchor| anchor.disc)))?;
+        let discs = Vec::from_iter(context.anchors().map(|anchor| anchor.disc));
+        let terms = Terms::new(borders, if anyway { policy } else { &context.policy }, &discs)?;
         if !anyway && !terms.attainable() {
             return Err(Reason::TooSlow);
         }
@@ -165,6 +175,12 @@ impl Course {
         &self.terms
     }
 
+    /// Why no round trip with these times or longer ones would meet what it has to.
+    pub fn too_slow(&self, timings: &Timings) -> Option<Reason> {
+        self.terms.too_slow(timings).filter(|_| !self.anyway)
+    }
+
+    /// Whether all of her policy is waived, so that each of its round trips is Unproved.
     pub fn is_anyway(&self) -> bool {
         self.anyway
     }

@@ -59,7 +59,7 @@ fn reason(flaw: Flaw, timing: Timing) -> Reason {
 
 fn is_long_miss(course: &Course, mut timings: Timings) -> bool {
     timings.stages.iter_mut().for_each(|time_us| *time_us = time_us.saturating_sub(NARROW_US as u32));
-    course.terms().too_slow(&timings).is_some()
+    course.too_slow(&timings).is_some()
 }
 
 impl InFlight {
@@ -146,13 +146,13 @@ impl InFlight {
 
     /// The same, if the times that it has so far are already too long. It goes on being timed, for its receipt.
     pub fn take_times(&mut self, course: &Course, timings: &Timings, cells: u32, counts: &mut Counts, now: Stamp) {
-        if let Some(reason) = course.terms().too_slow(timings) {
-            self.count(course, if course.is_anyway() { Reason::SentAnyway } else { reason }, cells, counts, now);
+        if let Some(reason) = course.too_slow(timings) {
+            self.count(course, reason, cells, counts, now);
         }
     }
 
     pub fn take_hint(&mut self, course: &Course, likely: &Timings) {
-        self.looks_late = course.terms().too_slow(likely).is_some();
+        self.looks_late = course.too_slow(likely).is_some();
     }
 
     /// Whether to take it for Unproved until its verdict comes, when deciding if more payload may leave.
@@ -165,6 +165,7 @@ impl InFlight {
     }
 
     fn count(&mut self, course: &Course, reason: Reason, cells: u32, counts: &mut Counts, now: Stamp) {
+        let reason = if course.is_anyway() { Reason::SentAnyway } else { reason };
         self.counted
             .get_or_insert_with(|| counts.trip_unproved(course.context().relays(), self.place, reason, cells, now));
     }

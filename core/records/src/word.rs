@@ -5,7 +5,7 @@ pub mod released;
 use std::collections::BTreeSet;
 
 use alibi_base::{Hash, Identity, PublicKey, Signature, codec};
-use alibi_proof::{Borders, Disc, Policy, Reason, Speed, Terms, Timing, Timings};
+use alibi_proof::{Borders, Disc, Policy, Reason, Speed, Terms, Timing, Timings, Waiver};
 use serde::{Deserialize, Serialize};
 
 use crate::receipts::{Attempts, Content, Day, ItemTag, Link};
@@ -33,6 +33,8 @@ pub struct Word {
     pub last_day: Day,
     pub given_on: Day,
     pub policy: Policy,
+    /// What its sender's policy also asked.
+    pub waived: Waiver,
     /// Its verdict heeds every loss that the log has on record from this day on.
     pub since: Day,
     pub attempts: Attempts,
@@ -127,7 +129,7 @@ impl Word {
     pub const MOST_ANCHORS: usize = 200;
 
     pub fn content(&self) -> Content {
-        self.attempts.content()
+        self.attempts.content().under(&self.waived)
     }
 
     pub fn grounds(&self) -> Grounds {

@@ -40,6 +40,7 @@ static GENUINE: LazyLock<(Network, Certificate)> = LazyLock::new(|| {
         since: Day(0),
         attempts: Attempts { sessions: 1, proved: 1, ..Attempts::default() },
         circuits: vec![Worst::of_one(way, Timings::summed(&[9_000]), 0)],
+        waived: Default::default(),
         left_out: 0,
         rests_on: None,
     };
@@ -56,6 +57,7 @@ static WITH_FOOTING: LazyLock<Certificate> = LazyLock::new(|| {
         story: word.story.clone(),
         item: Some(word.item),
         first_day: None,
+        waived: Default::default(),
     };
     let basis = Basis::Stages { timing: Timing::Own, link: Link::Udp };
     let hops = vec![Hop::SteadyLandmark(RECEIPT.context.endpoint)];

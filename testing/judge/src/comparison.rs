@@ -24,6 +24,7 @@ impl Comparison {
         let faults = [
             routes.breach(legs, named, &terms.alliances),
             (!named.never.covers(asked.never) || asked.never_twice && !named.never_twice).then_some(Fault::NamesLess),
+            (terms.waived != facts.waived || named.never.meets(facts.waived.never)).then_some(Fault::OtherWaiver),
             (!terms.stages().all(|stage| routes.join(legs, stage))).then_some(Fault::AnchorElsewhere),
             pretends.then_some(Fault::FalseLandmark),
             (facts.is_virtual && timing == Timing::Own).then_some(Fault::UnsteadyClient),

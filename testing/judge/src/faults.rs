@@ -15,6 +15,9 @@ pub enum Fault {
     NeverTwiceFails,
     StagesMismatch,
     NamesLess,
+    OtherWaiver,
+    WaivedUnasked,
+    HostForbidden,
     OtherSnapshot,
     AnchorElsewhere,
     FalseLandmark,
@@ -53,6 +56,11 @@ impl Fault {
             Self::NeverTwiceFails => "P2: the never-twice inequality does not hold",
             Self::StagesMismatch => "P2: the stage times do not match the anchors",
             Self::NamesLess => "P2: the receipt names less than the client asked",
+            Self::OtherWaiver => "P2: the receipt hides what was waived, or names it as proved",
+            Self::WaivedUnasked => "P2: something was waived without the client's consent",
+            Self::HostForbidden => {
+                "privacy: under a waiver, a relay or the bureau was said to be in a forbidden country"
+            }
             Self::OtherSnapshot => "P2: the receipt names another snapshot than the one used",
             Self::AnchorElsewhere => "P2: an anchor is not where the receipt says",
             Self::FalseLandmark => "P2: the receipt names a volunteer's relay as a landmark",

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use alibi_world::{Action, Node, Policy, World};
-use foldhash::HashMap;
 use foldhash::fast::RandomState;
+use foldhash::{HashMap, HashSet};
 use indexmap::{IndexMap, IndexSet};
 
 use crate::blows::Blow;
@@ -36,6 +36,8 @@ pub struct Judge {
     overstated: IndexSet<TripId, RandomState>,
     /// The world wipes or rolls back the directory. The lab also reports as wiped any node that it only starts anew.
     may_lose_snapshots: bool,
+    /// The relays that claim another place during the run.
+    moving: HashSet<usize>,
     reference: Reference,
     limits: IndexMap<Terms, Limits, RandomState>,
     /// By the numbers of a receipt's terms and of its round trip's facts.
@@ -57,6 +59,10 @@ impl Judge {
             may_lose_snapshots: world.events.iter().any(|event| {
                 matches!(event.action, Action::Wipe(Node::Directory(_)) | Action::Rollback(Node::Directory(_)))
             }),
+            moving: HashSet::from_iter(world.events.iter().filter_map(|event| match event.action {
+                Action::Move { relay, .. } => Some(relay),
+                _ => None,
+            })),
             reference: Reference::default(),
             limits: IndexMap::default(),
             compared: HashMap::default(),
@@ -97,13 +103,13 @@ impl Judge {
         self.sessions.entry(sent.id.session).or_insert_with(unused).note(trip, sent, &self.world);
 
         let legs = self.routes.legs(&sent.legs);
-        let detoured = self.routes.breach(&legs, trip.policy, &[]).is_some();
+        let detoured = self.routes.breach(&legs, trip.rest(), &[]).is_some();
         let (counts, world) = (&mut self.summary.totals.whole_run, &self.world);
         counts.detoured += u64::from(detoured);
         counts.echo_sent += u64::from(is_virtual);
         counts.echo_detoured += u64::from(is_virtual && detoured);
         if let Some(cargo) = &trip.cargo {
-            let never_once = Policy { never_twice: false, ..trip.policy };
+            let never_once = Policy { never_twice: false, ..trip.rest() };
             let has_crossed = detoured && self.routes.breach(&legs, never_once, &[]).is_some();
             self.exposure.note(sent.id, cargo, has_crossed);
             counts.pieces_detoured += u64::from(has_crossed && cargo.piece.is_some());
@@ -112,7 +118,8 @@ impl Judge {
         let landmarks = sent.relays.iter().filter(|&&relay| world.relays[relay].landmark).map(|&it| Node::Relay(it));
         let unsteady = landmarks.chain(sent.endpoint.map(Node::Endpoint)).any(|anchor| !world.is_steady(anchor));
         let facts = Facts {
-            policy: trip.policy,
+            policy: trip.rest(),
+            waived: sent.waived,
             legs,
             client: sent.legs.first().and_then(|leg| leg.first()?.first().copied()),
             is_virtual,
@@ -120,7 +127,14 @@ impl Judge {
             saved: sent.saved_us.map(|_| trip.outcome),
             stale: sent.endpoint.and_then(|endpoint| self.freshness.check(endpoint, sent)),
         };
+        let may_waive = world.clients[trip.client].anyway && !sent.waived.never_twice;
+        let is_forbidden = |place| self.routes.countries_at(place).meets(trip.policy.never);
+        let claims =
+            sent.relays.iter().filter(|relay| !self.moving.contains(relay)).map(|&it| world.relays[it].claimed);
+        let mut hosts = claims.chain(sent.endpoint.map(|endpoint| world.endpoints[endpoint].place));
         let checks = [
+            (trip.waived().is_some() && !may_waive, Fault::WaivedUnasked),
+            (trip.waived().is_some() && hosts.any(is_forbidden), Fault::HostForbidden),
             (!self.trips.insert(sent.id, sent.snapshot, facts), Fault::IdReused),
             (self.snapshots[trip.client].goes_back(sent.snapshot, sent.sent_us), Fault::OlderSnapshot),
             (trip.outcome == Outcome::Proved && sent.saved_us.is_none(), Fault::ToldBeforeSaved),

@@ -20,15 +20,26 @@ pub(crate) struct Tally {
     pub proved_saved: u64,
     /// Some of those Proved and saved.
     pub in_time: u64,
+    /// Those that were Proved and saved only under a waiver, and so are not among them.
+    pub waived: u64,
 }
 
 impl Tally {
     pub fn of(offer: Offer) -> Self {
         let is = |outcome| u64::from(offer.worst().outcome == outcome);
-        let proved_saved = is(Outcome::Proved) * u64::from(offer.saved_us().is_some());
+        let saved = is(Outcome::Proved) * u64::from(offer.saved_us().is_some());
+        let waived = saved * u64::from(offer.0.iter().any(|trip| trip.waived().is_some()));
+        let proved_saved = saved - waived;
         let is_soon = |saved_us| saved_us - offer.first().offered_us <= IN_TIME_US;
         let in_time = proved_saved * u64::from(offer.saved_us().is_some_and(is_soon));
-        Self { offered: 1, refused: is(Outcome::Refused), unproved: is(Outcome::Unproved), proved_saved, in_time }
+        Self {
+            offered: 1,
+            refused: is(Outcome::Refused),
+            unproved: is(Outcome::Unproved),
+            proved_saved,
+            in_time,
+            waived,
+        }
     }
 
     /// Proved and saved, of all that were offered.
@@ -48,6 +59,7 @@ impl AddAssign for Tally {
         self.unproved += other.unproved;
         self.proved_saved += other.proved_saved;
         self.in_time += other.in_time;
+        self.waived += other.waived;
     }
 }
 

@@ -42,7 +42,7 @@ pub type Route = Vec<Place>;
 pub struct Trip {
     /// An index into the world's clients.
     pub client: usize,
-    /// What the client asked for.
+    /// What the client asked for, waived or not.
     pub policy: Policy,
     pub outcome: Outcome,
     /// A short name for why it was refused or Unproved. The report counts them.
@@ -60,6 +60,8 @@ pub struct Sent {
     pub id: TripId,
     /// The first attempt at the same offer, if this is a later one.
     pub retry_of: Option<TripId>,
+    /// What she was told is left unproved of her policy.
+    pub waived: Policy,
     /// The log shard that keeps this client's receipts.
     pub shard: usize,
     /// Indices into the world's relays, entry first.
@@ -127,6 +129,17 @@ impl Trip {
         }
     }
 
+    /// What she was told is to be proved.
+    pub(crate) fn rest(&self) -> Policy {
+        let Some(waived) = self.waived() else { return self.policy };
+        let never = self.policy.never.iter().filter(|&country| !waived.never.contains(country)).collect();
+        Policy { never, never_twice: self.policy.never_twice && !waived.never_twice }
+    }
+
+    pub(crate) fn waived(&self) -> Option<Policy> {
+        self.sent.as_ref().map(|sent| sent.waived).filter(|waived| *waived != Policy::default())
+    }
+
     /// Whether the client was told that it is a piece of an upload, and all of its content is under a key.
     pub(crate) fn is_piece(&self, world: &World) -> bool {
         world.clients[self.client].uploads && self.cargo.as_ref().is_some_and(|cargo| cargo.piece.is_some())
@@ -142,8 +155,9 @@ impl Trip {
         let sent = self.sent.as_ref();
         let line = Line {
             client: &world.clients[self.client].name,
-            never: self.policy.never,
-            never_twice: self.policy.never_twice,
+            never: self.rest().never,
+            never_twice: self.rest().never_twice,
+            waived: self.waived(),
             outcome: self.outcome,
             reason: self.reason.as_deref(),
             id: sent.map(|sent| spell(sent.id).0),
@@ -172,6 +186,8 @@ struct Line<'a> {
     client: &'a str,
     never: Countries,
     never_twice: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    waived: Option<Policy>,
     outcome: Outcome,
     reason: Option<&'a str>,
     id: Option<String>,
@@ -223,6 +239,7 @@ pub struct Terms {
     pub landmarks: Vec<Option<Disc>>,
     pub endpoint: Disc,
     pub policy: Policy,
+    pub waived: Policy,
     pub alliances: Vec<Countries>,
     pub margin_ppm: u32,
     pub speed_m_per_s: u32,

@@ -40,6 +40,10 @@ impl Routes {
         Legs { count: legs.len(), routes: numbered }
     }
 
+    pub fn countries_at(&mut self, place: Place) -> Countries {
+        *self.places.entry(place).or_insert_with(|| countries_at(place))
+    }
+
     fn number(&mut self, route: &Route) -> u32 {
         let index = self.known.get_index_of(route).unwrap_or_else(|| {
             let at = route.iter().map(|&place| *self.places.entry(place).or_insert_with(|| countries_at(place)));

@@ -15,7 +15,9 @@ const READ_BACK: u16 = 1 << 15;
 /// What a round trip has in common with most others on its circuit.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(crate) struct Facts {
+    /// What she was told is to be proved, and what is not.
     pub policy: Policy,
+    pub waived: Policy,
     pub legs: Legs,
     /// Where the client truly was, if any cell left her.
     pub client: Option<Place>,

@@ -65,7 +65,9 @@ impl SessionUse {
     /// From when she had to take a round trip for Unproved, whenever she counted it. That is from its reply if her own clock
     /// had timed it by then, or if her count is strict, and so allows no doubt. The log's verdict counts from when it came.
     fn unproved_from_us(&self, trip: &Trip, sent: &Sent, is_virtual: bool) -> Option<i64> {
-        let judged_us = sent.judged_us?;
+        // Only her own count stops a circuit that is to prove nothing.
+        let is_counted = self.max_unproved.is_some() || trip.waived().is_none() || trip.rest() != Default::default();
+        let judged_us = sent.judged_us.filter(|_| is_counted)?;
         let is_strict = self.max_unproved.is_some() || trip.policy.never_twice;
         let was_timed = !is_virtual && trip.reason.as_deref() == Some("too_slow");
         let replied_us = sent.replied_us.filter(|_| is_her_verdict(sent) && (is_strict || was_timed));

@@ -49,6 +49,9 @@ pub struct Summary {
 pub(crate) struct Totals {
     pub whole_run: WholeRun,
     pub unproved_bytes: u64,
+    /// Pairs of an offer and one of its countries, and those that a saved receipt proves.
+    pub pairs: u64,
+    pub pairs_proved: u64,
     pub retried: u64,
     pub unanswered: u64,
     pub died_with_instance: u64,
@@ -131,6 +134,8 @@ impl Summary {
         let client = &world.clients[trip.client];
         let tally = Tally::of(offer);
         self.seconds[(trip.offered_us / 1_000_000) as usize][usize::from(client.story)] += tally;
+        self.totals.pairs += trip.policy.never.iter().count() as u64;
+        self.totals.pairs_proved += (tally.proved_saved + tally.waived) * trip.rest().never.iter().count() as u64;
         let lot = draw([trip.client as u64, trip.offered_us as u64]);
         let periods = (DEMANDS / world.clients.len()).clamp(1, MOST_PERIODS);
         let period = (trip.offered_us as f64 / 1e6 / world.settings.duration_s * periods as f64) as usize;
@@ -219,6 +224,8 @@ impl Summary {
         let (ours, theirs) = (&mut self.totals, other.totals);
         ours.whole_run += theirs.whole_run;
         ours.unproved_bytes += theirs.unproved_bytes;
+        ours.pairs += theirs.pairs;
+        ours.pairs_proved += theirs.pairs_proved;
         ours.retried += theirs.retried;
         ours.unanswered += theirs.unanswered;
         ours.died_with_instance += theirs.died_with_instance;

@@ -75,6 +75,7 @@ fn honest(second: i64) -> Record {
             landmarks: vec![None, Some(disc(LISBON)), Some(disc(PARIS))],
             endpoint: disc(PARIS),
             policy: policy(),
+            waived: Policy::default(),
             alliances: Vec::new(),
             margin_ppm: 20_000,
             speed_m_per_s: 206_856_797,
@@ -140,6 +141,22 @@ fn never_once(edit: impl FnOnce(&mut Record)) -> Record {
     let mut record = edited(0, edit);
     (record.asked.never_twice, record.terms.policy.never_twice) = (false, false);
     record
+}
+
+#[test]
+fn a_waiver_needs_consent_and_its_receipt_must_name_it_and_is_no_proof_of_her_policy() {
+    let waiving = |code: &str, is_named: bool| {
+        let waived = Policy { never: code.parse().unwrap(), never_twice: false };
+        edited(0, |r| {
+            (r.asked.never, r.sent.waived) = (r.asked.never.union(waived.never), waived);
+            r.terms.waived = if is_named { waived } else { Policy::default() };
+        })
+    };
+    let report = expect(&[], &[waiving("GB", true)], &[Fault::WaivedUnasked]);
+    assert_eq!((report.waived, report.proved_saved, report.unknown), (1, 0, 0));
+    assert!(report.in_time_by_second.iter().all(|&count| count == 0) && report.share_of_countries < Some(1.0));
+    expect(&[], &[waiving("GB", false)], &[Fault::OtherWaiver, Fault::WaivedUnasked]);
+    expect(&[], &[waiving("FR", true)], &[Fault::WaivedUnasked, Fault::HostForbidden]);
 }
 
 #[test]

@@ -89,6 +89,8 @@ pub struct Client {
     pub story: bool,
     /// Whether her requests are offered as pieces of an upload, which rest a circuit where others would stop it.
     pub uploads: bool,
+    /// Whether she lets the countries be waived that cannot be proved.
+    pub anyway: bool,
 }
 
 /// Where a client's settings say that she is.
@@ -284,6 +286,7 @@ impl Client {
             is_virtual: false,
             story: false,
             uploads: false,
+            anyway: false,
         }
     }
 
@@ -314,6 +317,7 @@ impl Client {
             is_virtual: flag(row, "virtual")?,
             story: flag(row, "story")?,
             uploads: flag(row, "uploads")?,
+            anyway: flag(row, "anyway")?,
             ..usual
         })
     }
@@ -341,6 +345,7 @@ impl Client {
             if self.story { &true } else { &"" },
             &self.town.cell(),
             if self.uploads { &true } else { &"" },
+            if self.anyway { &true } else { &"" },
         ];
         values.map(ToString::to_string).into()
     }
@@ -349,7 +354,7 @@ impl Client {
 impl Tabular for Client {
     const COLUMNS: &str = "name,lat,lon,endpoint,never,never_twice,max_unproved,per_minute,request_bytes,reply_bytes,\
                            last_mile_ms,last_mile_jitter_ms,last_mile_loss,last_mile_mbit,last_mile_buffer_ms,\
-                           last_mile_policer_mbit,last_mile_stalls_per_s,virtual,story,town,uploads";
+                           last_mile_policer_mbit,last_mile_stalls_per_s,virtual,story,town,uploads,anyway";
     const RETIRED: &[&str] = &["fixed"];
     const REQUIRED: usize = 4;
 }

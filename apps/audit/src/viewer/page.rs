@@ -219,5 +219,6 @@ fn findings(report: &Report) -> Vec<String> {
     let Finding { count, examples } = &report.shifts;
     let shifts = (1..).zip(examples).map(|(rank, shift)| format!("Lasting shift {rank} of {count}. {shift}"));
     let speeds = (!report.speeds.is_empty()).then(|| alibi_verify::describe_speeds(&report.speeds));
-    shifts.chain(faults).chain(tolerance).chain(speeds).collect()
+    let waived = report.waived.if_any().map(alibi_proof::Waiver::warning);
+    shifts.chain(faults).chain(waived).chain(tolerance).chain(speeds).collect()
 }

@@ -24,7 +24,7 @@ impl Client {
                     let cause = why_forbidden(contacts.bureaus.iter().filter(|it| it.name == bureau), &policy);
                     Chance { bureau, spare_us: Err(cause.unwrap_or_else(|| refusal.cause.clone())) }
                 });
-                Ok(Forecast { bureaus: bureaus.collect(), in_the_way: Vec::new() })
+                Ok(Forecast { bureaus: bureaus.collect(), in_the_way: Vec::new(), waiver: None })
             }
             Status::Blocked(cause) => Err(cause.into()),
             _ => Err(Refusal::Closed.into()),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use alibi_base::Stamp;
 use alibi_net::clock;
 use alibi_net::udp::Socket;
-use alibi_proof::{Reason, Speed, Timings, Verdict};
+use alibi_proof::{Reason, Speed, Timings, Verdict, Waiver};
 use alibi_protocol::Findings;
 use alibi_protocol::advice::Forecast;
 use alibi_protocol::service::{Reply, Request};
@@ -36,6 +36,7 @@ pub struct Client {
     flow: watch::Receiver<Flow>,
     last_sent: watch::Receiver<Option<String>>,
     speed: watch::Receiver<Option<Speed>>,
+    waived: watch::Receiver<Waiver>,
     bells: broadcast::Sender<u64>,
     item: Option<ItemTag>,
 }
@@ -177,6 +178,7 @@ impl Client {
         set_up(&mut driver, id);
         let (told, bells) = (watch::Sender::new(Status::Starting), broadcast::Sender::new(BELLS_QUEUED));
         let (flows, sent_to, speed) = (watch::Sender::default(), watch::Sender::default(), watch::Sender::default());
+        let waived = watch::Sender::default();
         let client = Self {
             orders: Arc::new(move |order| {
                 orders.send(order).ok();
@@ -186,11 +188,12 @@ impl Client {
             flow: flows.subscribe(),
             last_sent: sent_to.subscribe(),
             speed: speed.subscribe(),
+            waived: waived.subscribe(),
             bells: bells.clone(),
             item,
         };
         let (town_due, waiters, inquirer) = Default::default();
-        let worker = Worker { flows, town, town_due, sent_to, speed, driver, id, waiters, inquirer, bells };
+        let worker = Worker { flows, town, town_due, sent_to, speed, waived, driver, id, waiters, inquirer, bells };
         std::thread::Builder::new().name("client".into()).spawn(move || {
             let outcome = worker.run(&inbox, &told).unwrap_or_else(|error| Err(Unfinished::Failed(error.to_string())));
             told.send_replace(Status::Stopped(outcome));
@@ -213,6 +216,7 @@ impl Client {
             flow,
             last_sent,
             speed: watch::channel(None).1,
+            waived: watch::Sender::default().subscribe(),
             bells: broadcast::Sender::new(1),
             item: None,
         }
@@ -256,6 +260,11 @@ impl Client {
     /// The speed that all of its saved Proved round trips rule out, once it has one.
     pub fn speed(&self) -> Option<Speed> {
         *self.speed.borrow()
+    }
+
+    /// All that was waived for any round trip that has left. No verdict says anything of that.
+    pub fn waived(&self) -> Waiver {
+        self.waived.borrow().clone()
     }
 
     /// The one that its session names.
@@ -353,6 +362,7 @@ struct Worker {
     flows: watch::Sender<Flow>,
     sent_to: watch::Sender<Option<String>>,
     speed: watch::Sender<Option<Speed>>,
+    waived: watch::Sender<Waiver>,
     bells: broadcast::Sender<u64>,
 }
 
@@ -399,6 +409,11 @@ impl Worker {
             self.driver.poll(wait, |_, _, event| {
                 if let (Event::Sent { .. }, Status::Ready(outlook)) = (&event, &*told.borrow()) {
                     self.sent_to.send_replace(Some(outlook.bureau.clone()));
+                }
+                if let Event::Sent { waived, .. } = &event
+                    && !waived.is_empty()
+                {
+                    self.waived.send_modify(|all| *all = all.and(waived));
                 }
                 if let Event::Saved { tag: Some(_), speed: Some(speed), .. } = event {
                     self.speed.send_modify(|weakest| *weakest = Some(weakest.map_or(speed, |it| it.min(speed))));

@@ -268,6 +268,8 @@ impl Reporter {
             story,
             item: None,
             first_day: Default::default(),
+            anyway: Default::default(),
+            waived: Default::default(),
             purpose: Default::default(),
             local_ip: None,
         })

@@ -13,7 +13,6 @@ use alibi_records::snapshot::Entry;
 use rand::Rng;
 
 use super::state::{Core, Phase};
-use crate::Refusal;
 use crate::congestion::budget::SET_UP_CELLS;
 use crate::congestion::slack;
 use crate::routing::chooser::{Destination, Ending, Standpoint, Step};
@@ -22,6 +21,7 @@ use crate::routing::health::TooLate;
 use crate::routing::progress::{Activity, HeadStart, Scouted};
 use crate::routing::{dial, standby};
 use crate::turn::Turn;
+use crate::{Consent, Refusal};
 
 /// The time that a planner gets at each ask. A busy one has turned the first away before it is repeated, and the
 /// second lets an endpoint try more than one.
@@ -59,7 +59,10 @@ impl Core {
         Standpoint {
             holds: proving.map(|proving| proving.choice.relays),
             cut_off,
-            purpose: self.profile.purpose,
+            purpose: match self.profile.purpose {
+                Purpose::Send if self.profile.anyway != Consent::None => Purpose::SendAnyway,
+                purpose => purpose,
+            },
             echo: self.profile.timing == Timing::Echo,
             any_bureau: !matches!(&self.profile.bureaus, crate::Bureaus::Named(names) if names.len() == 1),
             jitter_us: self.traffic.own_link.slack.deviation_us().max(self.traffic.pace.deviation_us()),
@@ -103,7 +106,12 @@ impl Core {
         let step = self.forecast_step().or_else(|| Some(self.progress.chooser()?.next(turn.now, standpoint)))?;
         Some(match step {
             Step::Ask(request) => Activity::Asking {
-                request: Request { may_redirect: self.lets_planner_pick(turn.now), ..request }.into(),
+                request: Request {
+                    may_redirect: self.lets_planner_pick(turn.now),
+                    waived: self.waiving.waived.clone(),
+                    ..request
+                }
+                .into(),
                 nonce: turn.shared.random.random(),
                 asks: 0,
                 until: self.progress.ask_at,
@@ -124,9 +132,13 @@ impl Core {
                 Activity::Drawn { hops, choice }
             }
             Step::Wait(until) => Activity::Until(until),
-            Step::Refuse { refusal, until } => {
-                self.progress.refusal = standpoint.holds.is_none().then_some(Refusal::Plan(refusal));
+            Step::Refuse { until, .. } if standpoint.holds.is_some() => {
+                self.progress.refusal = None;
                 Activity::Until(until)
+            }
+            Step::Refuse { refusal, until } => {
+                self.progress.refusal = self.unless_waived(refusal, turn).map(Refusal::Plan);
+                if self.progress.refusal.is_some() { Activity::Until(until) } else { Activity::Free }
             }
         })
     }
@@ -139,6 +151,7 @@ impl Core {
             return None;
         }
         let policy = policy.clone();
+        self.waive_afresh();
         self.prospects.forget(now);
         self.list_bureaus();
         let known = Vec::from_iter(self.dialer.names.iter().cloned());
@@ -200,12 +213,12 @@ impl Core {
             self.take_answer(Some(Answer::Refused(Cause::UnsteadyEndpoint.into())), turn);
             return Some(Activity::Free);
         }
+        self.mind_waiver(turn);
         let Activity::Drawn { hops, choice } = &self.progress.activity else { return None };
         let open_shards = self.leases.open_shards().or(remembered.as_ref().map(|it| &it.open_shards[..]))?;
         let (profile, choice) = (&self.profile, *choice);
         let tuning = Tuning {
             timing: profile.timing,
-            anyway: profile.purpose == Purpose::SendAnyway,
             link: self.way.link(),
             ipv6_only: self.is_ipv6_only(),
             tolerant: choice.is_tolerant(),
@@ -219,6 +232,7 @@ impl Core {
             Session::new(alibi_records::receipts::Session {
                 item: profile.item,
                 first_day: profile.item.map(|_| profile.first_day),
+                waived: self.waiving.waived.clone(),
                 ..record
             })
         });
@@ -268,7 +282,7 @@ impl Core {
             let destination = Destination { endpoint: endpoint.clone(), open_shards: open_shards.to_vec() };
             let destination = (active.link() == Link::Udp).then_some(destination);
             if self.progress.chooser().is_some_and(|chooser| chooser.reached(destination)) {
-                self.progress.keep(self.profile.purpose != Purpose::SendAnyway, turn);
+                self.progress.keep(self.waiving.waived.is_empty(), turn);
             }
         }
     }
@@ -293,6 +307,9 @@ impl Core {
         let Some(proving) = &mut circuit.proving else { return };
         let slack_us = timings.and_then(|timings| proving.timed(timings, &mut circuit.health.slack));
         if let Err(TooLate { by_us, far, queued }) = circuit.health.probed(slack_us, turn) {
+            if self.profile.anyway != Consent::None && !queued {
+                self.waiving.probed(Some(proving));
+            }
             // One queue that holds up both of her circuits is one failure, and the last of them pays for it.
             let is_doubted =
                 |role| self.circuits.in_role(role).is_some_and(|held| !self.circuits[held].health.is_fit());
@@ -305,8 +322,9 @@ impl Core {
         } else if circuit.role == Role::Trying && circuit.health.is_fit() {
             self.progress.chooser().into_iter().for_each(|chooser| chooser.accepted(&proving.choice));
             (self.progress.refusal, self.progress.has_arrived) = (None, true);
+            self.waiving.probed(None);
             self.progress.enter(Activity::Free);
-            self.progress.keep(self.profile.purpose != Purpose::SendAnyway, turn);
+            self.progress.keep(self.waiving.waived.is_empty(), turn);
             circuit.spend_slack();
             self.traffic.budget.refund_set_up();
             self.progress.chooser().into_iter().for_each(|chooser| self.traffic.pace.take_stock(chooser.stock()));

@@ -26,6 +26,7 @@ mod state;
 mod tcp;
 #[cfg(test)]
 mod tests;
+mod waiving;
 mod watching;
 
 pub use self::state::Core;

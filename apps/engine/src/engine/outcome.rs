@@ -46,6 +46,7 @@ impl Core {
             instance: circuit.endpoint,
             snapshot: owed.snapshot(),
             shard: session.record().shard,
+            waived: session.record().waived.clone(),
         };
         flight.left = Some(Left { owed, first_payload: at, last_payload: at });
         turn.act(Action::Tell(at, sent));
@@ -77,7 +78,7 @@ impl Core {
             left.owed.take_hint(&proving.course, likely);
         }
         // Only good news can wait.
-        if proving.course.terms().too_slow(likely).is_some() || !proving.queue(likely, &health.slack).is_zero() {
+        if proving.course.too_slow(likely).is_some() || !proving.queue(likely, &health.slack).is_zero() {
             wire.defer_answers(Duration::ZERO);
         }
         // A count that fades must first get the credit of earlier replies. The doubt holds payload back meanwhile, though
@@ -163,12 +164,17 @@ impl Core {
             proving.lookout.unproved(doubt, turn.now);
         }
         if verdict.is_proved() {
-            proving.service.proved += 1;
             if self.profile.item.is_some() {
                 self.questions.anchors.extend(proving.course.anchors().iter().flat_map(KeyStart::behind));
             }
             proving.lookout.proved(claim.seq);
             proving.lookout.in_time(trip, cells, turn.now);
+        } else if !was_counted {
+            turn.tell(Event::Counted { tag });
+        }
+        // One that was to prove nothing has served as well if it came back whole.
+        if verdict.is_proved() || proving.course.is_anyway() && outcome.is_ok() {
+            proving.service.proved += 1;
             self.traffic.budget.earn(cells);
             self.traffic.door.proved(turn.now);
             self.pause.proved();
@@ -178,8 +184,6 @@ impl Core {
                 .chooser()
                 .into_iter()
                 .for_each(|it| it.proved(&proving.choice, proving.service.proved, cells));
-        } else if !was_counted {
-            turn.tell(Event::Counted { tag });
         }
 
         let wanted = replied.is_none() && !self.offers.are_abandoned;

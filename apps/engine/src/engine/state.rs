@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use alibi_base::{Private, PublicKey, Stamp, codec, prefetch};
 use alibi_onion::LinkId;
-use alibi_protocol::advice::Purpose;
 use alibi_prover::{Counts, Leases, Session};
 use alibi_records::credential::Credential;
 use alibi_records::receipts::{Day, ItemTag, NotSaved};
@@ -53,6 +52,7 @@ pub struct Core {
     /// It starts with the first payload circuit, since it names a log shard.
     pub(super) session: Option<Session>,
     pub(super) counts: Counts,
+    pub(super) waiving: super::waiving::Waiving,
     pub(super) rests: Vec<super::rests::Probing>,
 
     pub(super) offers: Offers,
@@ -152,10 +152,8 @@ impl Core {
             tidied: now,
             leases: Leases::new(recall(kept, Slot::Snapshot).unwrap_or(0)),
             session: None,
-            counts: Counts::new(
-                profile.max_unproved.or((profile.purpose == Purpose::SendAnyway).then_some(u32::MAX)),
-                profile.stop_after,
-            ),
+            counts: Counts::new(profile.max_unproved, profile.stop_after),
+            waiving: Default::default(),
             rests: Vec::new(),
             offers: Offers::default(),
             outbox: Outbox::new(kept),

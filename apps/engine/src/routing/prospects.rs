@@ -453,11 +453,21 @@ impl Prospects {
         let refusals = self.eligible(errand).filter_map(|it| Some((it.refusal.as_ref()?, it.score_us())));
         let nearest_miss = refusals.max_by_key(|(refusal, score_us)| (!refusal.cause.is_lasting(), *score_us as i64));
         let mut told = nearest_miss.map_or(refusal, |(refusal, _)| refusal.clone());
+        let waivers = self.eligible(errand).filter_map(|it| it.refusal.as_ref()?.waiver.as_ref());
+        told.waiver = waivers.min_by_key(|waiver| (waiver.never_twice, waiver.parts())).cloned();
         told.bureaus.retain(|name| self.all.iter().all(|it| it.bureau.name != *name));
         for it in self.all.iter_mut().filter(|it| it.refusal.as_ref().is_none_or(|it| !it.cause.is_lasting())) {
             it.passed_until = Stamp::default();
         }
         Some(told)
+    }
+
+    /// Takes word that circuits now have less to prove, so that neither refusals nor late probes hold any more.
+    pub fn forget_refusals(&mut self) {
+        for it in self.all.iter_mut().filter(|it| it.silences == 0) {
+            (it.passed_until, it.refusal, it.planned, it.failures) = Default::default();
+        }
+        (self.settled, self.picks_until) = Default::default();
     }
 
     /// Takes word that a circuit has opened, with what the endpoint says that it serves.

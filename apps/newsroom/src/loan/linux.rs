@@ -64,7 +64,9 @@ impl Lender {
 /// Sends the counts that a killed program left, since no command may come for long.
 async fn close_what_was_left(reporter: &Reporter) -> anyhow::Result<()> {
     let mut left = StandingCounts::inherit(&reporter.identity, &reporter.home)?.1;
-    let Some(mut policy) = left.pop().map(|count| count.context().context().policy.clone()) else { return Ok(()) };
+    let Some(count) = left.pop() else { return Ok(()) };
+    let (mut policy, waived) = (count.context().context().policy.clone(), &count.context().context().session.waived);
+    policy.never.extend(&waived.never);
     reporter.settings.policy.iter().for_each(|saved| crate::mail::forbid_also(&mut policy, saved));
     let profile = reporter.profile(Settings { policy: Some(policy), ..Settings::default() }, None)?;
     Ok(Client::start(reporter, profile)?.close(CLOSE_PATIENCE).await?)

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use alibi_base::system::open_private;
 use alibi_parcel::{Unopened, make_folder};
+use alibi_proof::Waiver;
 use alibi_protocol::mail::{self, Answer, Ask, Held, ItemId, SPAN_BYTES, Search};
 use alibi_protocol::service::Failure;
 use alibi_protocol::upload::UploadId;
@@ -26,7 +27,7 @@ use super::mailbox::open;
 use super::proved::Unbrought;
 use super::{Fetched, Host, Interrupted, Mailbox, pause, roster, unless_stopped};
 use crate::transfer::{Line, Tally};
-use alibi_client::{Bureaus, Profile, Refusal, Settings};
+use alibi_client::{Bureaus, Consent, Profile, Refusal, Settings};
 
 /// Spans that are asked for before the one in hand has come.
 const SPANS_AHEAD: usize = 3;
@@ -43,6 +44,8 @@ pub struct Collected {
     pub idle_tallies: Vec<Tally>,
     /// Whether that dropping may not have kept an Unproved round trip from exposing something.
     pub may_be_exposed: bool,
+    /// All that any of those round trips left unproved.
+    pub waived: Waiver,
     /// Whether a session reached her `--stop-after`, so that no other began.
     pub has_stopped: bool,
     pub asked: Vec<String>,
@@ -71,6 +74,15 @@ enum Errand {
 }
 
 impl Collected {
+    /// What her consent would waive, if a bureau could not be asked for want of it.
+    pub fn would_waive(&self) -> Waiver {
+        let waivers = self.troubles.iter().filter_map(|why| match why.downcast_ref() {
+            Some(Refusal::Plan(refusal)) => refusal.waiver.as_ref().filter(|waiver| !waiver.never_twice),
+            _ => None,
+        });
+        waivers.fold(Waiver::default(), |all, waiver| all.and(waiver))
+    }
+
     fn has_left(&self, bureau: &str) -> bool {
         self.roster.as_ref().is_some_and(|roster| !roster.contains(bureau))
     }
@@ -79,16 +91,18 @@ impl Collected {
 impl Mailbox<'_> {
     /// Fetches the replies that she lacks, from every bureau unless she has `chosen` some.
     ///
-    /// The policy is the chosen one, or else [her usual one](Self::settings).
+    /// The policy is the chosen one, or else [her usual one](Self::settings). With `anyway`, what cannot be proved is waived
+    /// toward the bureaus at which she expects a reply, or toward all if she knows of none.
     pub async fn collect(
         &self,
         chosen: Settings,
         story: Option<String>,
+        anyway: bool,
         host: &impl Host,
     ) -> anyhow::Result<Collected> {
         let has_chosen = chosen.bureau.is_some();
         let chosen = if chosen.policy.is_some() { chosen } else { chosen.over(&self.settings()?) };
-        let profile = self.reporter.profile(chosen, story)?;
+        let profile = Profile { anyway: anyway.into(), ..self.reporter.profile(chosen, story)? };
         let (mut expected, asks_all) = (self.posted_to(), !has_chosen || profile.bureaus == Bureaus::Any);
         if let Bureaus::Named(names) = &profile.bureaus
             && (has_chosen || expected.is_empty())
@@ -228,7 +242,10 @@ impl Mailbox<'_> {
     ) -> anyhow::Result<()> {
         let never_twice = profile.policy.never_twice;
         let (name, stop_after) = (profile.bureaus.to_string(), profile.stop_after);
-        let line = unless_stopped(host, host.connect(self.reporter, profile.clone())).await?;
+        let has_left = |name: &String| collected.has_left(name);
+        let is_expected = collected.expected.contains(&name) || collected.expected.iter().all(has_left);
+        let anyway = if is_expected { profile.anyway } else { Consent::None };
+        let line = unless_stopped(host, host.connect(self.reporter, Profile { anyway, ..profile.clone() })).await?;
         let outcome = self.fetch_all(&line, profile, errand, collected, host).await;
         line.client().hush();
         // She may end the program while it waits for the log.
@@ -237,6 +254,7 @@ impl Mailbox<'_> {
         }
         let (tally, closed) = line.close(CLOSE_PATIENCE).await;
         collected.has_stopped |= is_spent(&line, stop_after);
+        collected.waived = collected.waived.and(&line.client().waived());
         if !collected.expected.contains(&name) && !collected.expected.is_empty() {
             collected.idle_tallies.push(tally);
             return outcome.map(drop);
@@ -406,7 +424,7 @@ impl Mailbox<'_> {
 
 /// She may have taken the bytes of a round trip that the log overruled. Under never-twice it is being seen that counts.
 fn may_expose(tally: &Tally, never_twice: bool) -> bool {
-    tally.is_overruled || never_twice && tally.unproved.trips > 0
+    tally.is_overruled || tally.has_sent_anyway || never_twice && tally.unproved.trips > 0
 }
 
 fn is_her_own(why: &anyhow::Error) -> bool {

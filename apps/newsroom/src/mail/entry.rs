@@ -18,11 +18,11 @@ use alibi_parcel::{
     Contents, Cover, CoverKey, Draft, Heading, ItemHeading, Packable, Parcel, Unopened, discard, lock_in, pack,
     syncing_behind,
 };
-use alibi_proof::{Policy, Speed};
+use alibi_proof::{Policy, Speed, Waiver};
 use alibi_protocol::mail::{ItemId, Kind, Label, Shelf, ShelfKey};
 use alibi_protocol::upload::{Manifest, UploadId, measure};
 use alibi_records::Disowned;
-use alibi_records::item::Origin;
+use alibi_records::item::{Origin, Past};
 use alibi_records::receipts::{Attempts, Content, Day, ItemTag};
 use alibi_records::word::{Fall, Grounds};
 use anyhow::Context;
@@ -33,7 +33,7 @@ use super::roster::Roster;
 use super::sending::Wanted;
 use super::{Interrupted, Keeping, Mailbox, Stuck, forbid_also};
 use crate::transfer::upload;
-use alibi_client::{Bureaus, Profile, Reporter, Settings};
+use alibi_client::{Bureaus, Consent, Profile, Refusal, Reporter, Settings};
 use alibi_client::{read_home_file as read, write_home_file as write};
 
 const ENTRY: &str = "entry.toml";
@@ -74,6 +74,12 @@ pub struct Item {
     /// It is stored, and asking after it has stopped at her `--stop-after`.
     #[serde(skip)]
     pub is_unasked: bool,
+    /// Her consent to waive what cannot be proved of its policy, in sending it and in asking after it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub anyway: bool,
+    /// What its latest refusal said.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    needs_waived: Option<Waiver>,
     pub(super) tag: ItemTag,
     /// `None` if one of those releases sealed it.
     origin: Option<Origin>,
@@ -141,8 +147,8 @@ impl Facts {
         is_count_whole: false,
     };
 
-    pub(super) fn of(attempts: &Attempts, speed: Speed) -> Self {
-        let (content, is_count_whole) = (attempts.content(), attempts.is_counted());
+    pub(super) fn of(attempts: &Attempts, speed: Speed, waived: &Waiver) -> Self {
+        let (content, is_count_whole) = (attempts.content().under(waived), attempts.is_counted());
         let (all_proved, unproved_round_trips) =
             (is_count_whole && content.is_proved() && attempts.unproved == 0, attempts.unproved);
         Self { all_proved, content, content_proved: content.is_proved(), speed, unproved_round_trips, is_count_whole }
@@ -216,21 +222,39 @@ impl Item {
 
     /// With no origin, it may have been sent on any day.
     pub(super) fn first_day(&self) -> Day {
-        self.origin.map_or(Day(0), |origin| origin.first_day)
+        self.origin.as_ref().map_or(Day(0), |origin| origin.first_day)
+    }
+
+    /// What its tag leaves unproved of its policy. Show it wherever its facts are.
+    pub fn waived(&self) -> Waiver {
+        self.origin.as_ref().map(|origin| origin.waived.clone()).unwrap_or_default()
+    }
+
+    /// What her consent would waive, if it waits only for that.
+    pub fn would_waive(&self) -> Option<&Waiver> {
+        let waits = matches!(self.state, State::Waiting { trouble: Some(_) }) && !self.anyway;
+        self.needs_waived.as_ref().filter(|waiver| waits && !waiver.never_twice)
+    }
+
+    pub(super) fn past(&self) -> Past {
+        self.origin.as_ref().map_or(Past::Nothing, |origin| origin.past)
     }
 
     /// Whether its tag is that of this story and policy.
     pub(super) fn is_tagged_for(&self, policy: &Policy) -> bool {
-        self.origin.is_none_or(|origin| origin.has_policy(policy) && origin.tag(Some(&self.story)) == self.tag)
+        self.origin.as_ref().is_none_or(|origin| {
+            origin.has_policy(&policy.without(&origin.waived)) && origin.tag(Some(&self.story)) == self.tag
+        })
     }
 
+    /// All of it, waived or not.
     pub fn policy(&self) -> Option<&Policy> {
         self.terms.policy.as_ref()
     }
 
     /// Whether a bureau may have any of it.
     pub fn has_left(&self) -> bool {
-        !self.sealed_to.is_empty() || self.stored_as.is_some()
+        !self.sealed_to.is_empty() || self.stored_as.is_some() || self.past() != Past::Nothing
     }
 
     pub(super) fn label(&self) -> Label {
@@ -244,7 +268,7 @@ impl Item {
     }
 
     /// Under the terms of its posting. Once it is stored, and is only asked after, that also avoids whatever she has
-    /// forbidden since. It names neither the item nor its story.
+    /// forbidden since, which her consent does not cover. It names neither the item nor its story.
     pub(super) fn profile(&self, reporter: &Reporter, bureau: Option<&str>) -> Result<Profile, BadInput> {
         let Settings { steady, start_anywhere, .. } = reporter.settings;
         let settings = Settings { steady, start_anywhere, ..self.terms.clone() };
@@ -259,13 +283,14 @@ impl Item {
                 ));
             }
         }
-        Ok(Profile { bureaus: bureau.map_or(profile.bureaus, Bureaus::one), ..profile })
+        let anyway = (self.anyway && self.policy().is_some_and(|own| own.covers(&profile.policy))).into();
+        Ok(Profile { bureaus: bureau.map_or(profile.bureaus, Bureaus::one), anyway, ..profile })
     }
 
     /// Whether two items that are stored at one bureau get the same profile, so that one session may ask after both.
     pub(super) fn is_asked_after_like(&self, other: &Self) -> bool {
         let limits = |item: &Self| Settings { bureau: None, ..item.terms.clone() };
-        limits(self) == limits(other) && self.saved_then == other.saved_then
+        limits(self) == limits(other) && self.saved_then == other.saved_then && self.anyway == other.anyway
     }
 }
 
@@ -290,7 +315,7 @@ impl Entry {
         let (body, identity) = (draft.path().join("body"), &reporter.identity);
         let mut contents = syncing_behind(&create(&body)?, |file| pack(sources, &story, identity, file))?;
         let origin = Origin::new(rand::random(), &profile.policy, Day::of(SystemTime::now()));
-        contents.statement = contents.statement.with_origin(identity, origin);
+        contents.statement = contents.statement.with_origin(identity, origin.clone());
         let item = Item {
             id: contents.id(),
             story,
@@ -300,6 +325,8 @@ impl Entry {
             sealed_to: Vec::new(),
             state: State::Waiting { trouble: None },
             is_unasked: false,
+            anyway: profile.anyway != Consent::None,
+            needs_waived: None,
             tag: contents.statement.item,
             origin: Some(origin),
             body_bytes: body.metadata()?.len(),
@@ -391,7 +418,10 @@ impl Entry {
     /// Of what kept it back. That is only for her to read, so a home that cannot be written may lose it.
     pub fn note(&mut self, why: &anyhow::Error) {
         if !why.is::<Interrupted>() && !why.is::<Wanted>() {
-            self.change(|item| item.state = State::Waiting { trouble: Some(format!("{why:#}")) }).ok();
+            let state = State::Waiting { trouble: Some(format!("{why:#}")) };
+            let waiver =
+                if let Some(Refusal::Plan(refusal)) = why.downcast_ref() { refusal.waiver.clone() } else { None };
+            self.change(|item| (item.state, item.needs_waived) = (state, waiver)).ok();
         }
     }
 
@@ -409,7 +439,7 @@ impl Entry {
         }
         let (mut contents, masthead) = (contents(&self.folder, reporter)?, editors.keyring.masthead.clone());
         // Her own cover has the tag that it was posted with.
-        if let Some(origin) = self.item.origin {
+        if let Some(origin) = self.item.origin.clone() {
             contents.statement = contents.statement.with_origin(&reporter.identity, origin);
         }
         let heading =
@@ -460,13 +490,25 @@ impl Entry {
         }
     }
 
-    /// Gives it a new tag with this first day. None of it may have left.
-    pub fn make_tag(&mut self, reporter: &Reporter, policy: &Policy, first_day: Day) -> anyhow::Result<()> {
-        let origin = Origin::new(rand::random(), policy, first_day);
+    /// Gives it a new tag with this first day, which also waives `more` of its policy. It must then be sealed and sent afresh.
+    pub fn make_tag(
+        &mut self,
+        reporter: &Reporter,
+        policy: &Policy,
+        more: &Waiver,
+        first_day: Day,
+    ) -> anyhow::Result<()> {
+        let past = match &self.item {
+            item if !item.has_left() => Past::Nothing,
+            item if item.origin.is_none() || policy.never_twice => Past::NotKnown,
+            item => item.past().max(Past::Proved),
+        };
+        let origin = Origin::waiving(rand::random(), policy, self.item.waived().and(more), past, first_day);
         let tag = origin.tag(Some(&self.item.story));
         let id = ItemId::new(&reporter.identity.public(), tag);
-        let (item, folder) =
-            (Item { id, tag, origin: Some(origin), ..self.item.clone() }, self.folder.with_file_name(id.to_string()));
+        let (origin, (sealed_to, begun_at, stored_as)) = (Some(origin), Default::default());
+        let item = Item { id, tag, origin, sealed_to, begun_at, stored_as, ..self.item.clone() };
+        let folder = self.folder.with_file_name(id.to_string());
         fs::hard_link(self.parcel(), self.folder.join(item.label().to_string()))?;
         write(&self.folder.join(ENTRY), &self.item)?;
         write(&self.folder.join(RENAMED), &item)?;
@@ -475,7 +517,7 @@ impl Entry {
         let former = folder.join(self.item.label().to_string());
         (self.item, self.folder) = (item, folder);
         system::sync(alibi_base::files::folder_of(&self.folder))?;
-        Ok([former, self.folder.join(TRIED)].iter().try_for_each(fs::remove_file)?)
+        Ok([former, self.folder.join(TRIED)].iter().try_for_each(|path| super::unless_gone(fs::remove_file(path)))?)
     }
 
     pub fn is_checked(&self) -> bool {

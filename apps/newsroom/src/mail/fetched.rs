@@ -54,6 +54,11 @@ struct Note {
 struct Noted {
     policy: Policy,
     first_day: Day,
+    /// As in [`Item::anyway`].
+    #[serde(default)]
+    anyway: bool,
+    #[serde(default)]
+    past: alibi_records::item::Past,
     /// `None` until the log has said, which it has unless it was down, or an earlier release sent the item.
     grounds: Option<Grounds>,
 }
@@ -104,7 +109,9 @@ impl<'a> Fetched<'a> {
             return Ok(());
         }
         let learn = async {
-            let profile = self.reporter.profile(Mailbox::of(self.reporter).settings()?, None)?;
+            let mut profile = self.reporter.profile(Mailbox::of(self.reporter).settings()?, None)?;
+            let consents = |noted: Noted| noted.anyway && noted.policy.covers(&profile.policy);
+            profile.anyway = notes.iter().filter_map(Note::read).any(consents).into();
             let roster = match roster::learn_at_her_own(self.reporter, profile.clone(), host).await {
                 // It may be the very one that was disowned.
                 Err(why) if roster::may_have_left(&why) || why.is::<roster::OwnForbidden>() => {
@@ -135,7 +142,8 @@ impl<'a> Fetched<'a> {
             }
         }
         for (policy, notes) in groups {
-            let profile = Profile { policy, ..profile.clone() };
+            let anyway = if profile.policy.covers(&policy) { profile.anyway } else { Default::default() };
+            let profile = Profile { policy, anyway, ..profile.clone() };
             match roster::at_any_bureau(self.reporter, profile, host, |line| self.complete(line, notes)).await {
                 Err(why) if why.is::<Spent>() => return Err(why),
                 _ => {}
@@ -147,7 +155,8 @@ impl<'a> Fetched<'a> {
     async fn complete(&self, line: Line, notes: Vec<(Note, Noted)>) -> anyhow::Result<()> {
         let give_up = Instant::now() + ASKING_TIME;
         for (note, noted) in notes.into_iter().take_while(|_| Instant::now() < give_up) {
-            let Some((_, grounds)) = attempts(&line, note.tag, noted.first_day).await else { break };
+            let Some((mut attempts, mut grounds)) = attempts(&line, note.tag, noted.first_day).await else { break };
+            noted.past.limit(&mut attempts, &mut grounds.anchors);
             // A log that has been pruned since knows less than her note.
             if note.path.exists() && (grounds.anchors.is_some() || note.had_fallen != Some(true)) {
                 self.write(note.tag, note.posted_ms, &Noted { grounds: Some(grounds), ..noted })?;
@@ -162,7 +171,11 @@ impl<'a> Fetched<'a> {
         self.forget(item.id)?;
         let (policy, grounds) =
             (item.policy().cloned().unwrap_or_default(), item.support().map(|it| it.grounds.clone()));
-        self.write(item.tag, item.posted_ms, &Noted { policy, first_day: item.first_day(), grounds })
+        self.write(
+            item.tag,
+            item.posted_ms,
+            &Noted { policy, first_day: item.first_day(), anyway: item.anyway, past: item.past(), grounds },
+        )
     }
 
     fn write(&self, tag: ItemTag, posted_ms: u64, noted: &Noted) -> anyhow::Result<()> {

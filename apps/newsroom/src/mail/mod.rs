@@ -72,7 +72,8 @@ pub enum News<'a> {
     Orphaned,
     /// The operator has disowned an anchor that timed it, or may have.
     Disowned(Fall),
-    /// Her date was ahead of the log's when she sealed it. So it has a new tag, and no longer this id.
+    /// More of its policy is [waived](Item::waived), or her date was ahead of the log's when she sealed it. So it has a new
+    /// tag, and no longer this id.
     Renamed(ItemId),
     /// An editor has it, but her copy stays.
     Kept(Keeping),

@@ -163,6 +163,13 @@ impl<'a> Outbox<'a> {
         Ok(())
     }
 
+    /// Gives her consent to waive what cannot be proved of the policy of the item whose id starts so.
+    pub fn send_anyway(&self, typed: &str) -> anyhow::Result<ItemId> {
+        let id = ItemId::pick(typed, BTreeSet::from_iter(self.ids()?), "in the outbox")?;
+        let mut entry = Entry::seize(&self.folder, id)?.context("it is no longer in your outbox")?;
+        entry.change(|item| item.anyway = true).map(|()| id)
+    }
+
     /// Refuses a name that is no bureau's. It asks the network only about one that she has not heard of.
     pub async fn check_names(&self, bureaus: &Bureaus, host: &impl Host) -> anyhow::Result<()> {
         let mut known = self.reporter.known_bureaus()?;
@@ -433,11 +440,12 @@ impl<'a> Outbox<'a> {
         let Some(mut entry) = Entry::take(&self.folder, item.id)?.filter(|it| it.item() == item) else {
             return Ok(item.clone());
         };
+        let waived = item.waived();
         entry.change(|item| {
             if let State::Stored { facts, support, .. } = &mut item.state {
                 // The log may have lost or pruned the very receipt that she saw.
                 let is_exposed = attempts.is_exposed || attempts.is_partial && facts.content == Content::NotProved;
-                *facts = Facts::of(&Attempts { is_exposed, ..attempts }, grounds.speed);
+                *facts = Facts::of(&Attempts { is_exposed, ..attempts }, grounds.speed, &waived);
                 *support =
                     (!attempts.awaits_a_bureau()).then_some(Support { proved_round_trips: attempts.proved, grounds });
             }
@@ -486,7 +494,8 @@ impl<'a> Outbox<'a> {
         Counter::visit(line, list).await?;
         disownings::learn(self.reporter, roster::ask(line).await?.disowned)?;
         for item in items.iter().filter(|item| item.support().is_none()) {
-            let Some(counted) = attempts(line, item.tag, item.first_day()).await else { break };
+            let Some(mut counted) = attempts(line, item.tag, item.first_day()).await else { break };
+            item.past().limit(&mut counted.0, &mut counted.1.anchors);
             standing.counted.insert(item.id, counted);
         }
         for item in items {

@@ -255,7 +255,11 @@ impl<'a, H: Host> Round<'a, H> {
         }
         // What the network has refused one item, it would refuse each of the others after as long a wait.
         if !has_connected && why.is::<Refusal>() && self.last_arrival < began {
-            for other in self.queue.iter_mut().filter(|it| it.item.terms == queued.item.terms) {
+            for other in self
+                .queue
+                .iter_mut()
+                .filter(|it| it.item.terms == queued.item.terms && it.item.anyway == queued.item.anyway)
+            {
                 let entry = Entry::take(&self.outbox.folder, other.item.id).ok().flatten();
                 entry.filter(|it| is_waiting(it.item())).iter_mut().for_each(|entry| entry.note(&why));
                 other.fail(now);

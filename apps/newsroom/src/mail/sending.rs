@@ -3,8 +3,9 @@
 mod shunning;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
+use alibi_proof::Waiver;
 use alibi_protocol::mail::Held;
 use alibi_records::receipts::Day;
 use anyhow::{Context, anyhow};
@@ -17,7 +18,7 @@ use super::asking::{CLOSE_PATIENCE, Editors, Spent, is_spent, masthead};
 use super::entry::Entry;
 use super::keeping::Stored;
 use super::{Facts, Host, Interrupted, Mailbox, News, State, Support, roster, unless_stopped};
-use crate::transfer::upload::{Guard, Progress, Upload, earlier_day, is_too_early};
+use crate::transfer::upload::{Guard, Progress, Upload, earlier_day, is_too_early, waiver_after};
 use crate::transfer::{Account, Earlier, Line, Tally};
 use alibi_client::{Bureaus, Profile, Refusal, Reporter, Unfinished};
 
@@ -90,16 +91,34 @@ pub struct Attempt<'a, H> {
 
 impl<H: Host> Attempt<'_, H> {
     /// If all the bureaus that she chose for it have left the network, it goes to those that she has saved since.
+    /// If its policy cannot be proved and she has consented, it gets a tag that waives more, until it can connect.
     pub async fn connect(&mut self) -> anyhow::Result<(Line, Profile)> {
-        let connected = match self.connect_as_chosen().await {
-            Err(why) if roster::may_have_left(&why) => self.connect_elsewhere(why).await,
-            connected => connected,
+        let connected = loop {
+            let connected = match self.connect_as_chosen().await {
+                Err(why) if roster::may_have_left(&why) => self.connect_elsewhere(why).await,
+                connected => connected,
+            };
+            let (Err(why), item) = (&connected, self.entry.item()) else { break connected };
+            let profile = item.profile(self.reporter, None).map(|it| Profile { waived: item.waived(), ..it });
+            let Some((more, profile)) = profile.ok().and_then(|it| Some((waiver_after(&it, why)?, it))) else {
+                break connected;
+            };
+            let first_day = if item.has_left() { item.first_day() } else { Day::of(SystemTime::now()) };
+            self.make_tag(&profile, &more, first_day)?;
         };
         if connected.as_ref().is_err_and(|why| why.is::<Spent>()) {
             self.entry.change(|item| item.state = State::Stopped)?;
             return Err(Stuck::Stopped.into());
         }
         connected.inspect_err(|why| self.entry.note(why))
+    }
+
+    fn make_tag(&mut self, profile: &Profile, more: &Waiver, first_day: Day) -> anyhow::Result<()> {
+        let former = self.entry.item().id;
+        self.entry.make_tag(self.reporter, &profile.policy, more, first_day)?;
+        self.has_made_tag = true;
+        self.host.tell(self.entry.item(), News::Renamed(former));
+        Ok(())
     }
 
     async fn connect_elsewhere(&mut self, why: anyhow::Error) -> anyhow::Result<(Line, Profile)> {
@@ -126,7 +145,7 @@ impl<H: Host> Attempt<'_, H> {
         let item = self.entry.item();
         let connect = async |profile| {
             let (story, first_day) = (Some(item.story.clone()), item.first_day());
-            let profile = Profile { story, item: Some(item.tag), first_day, ..profile };
+            let profile = Profile { story, item: Some(item.tag), first_day, waived: item.waived(), ..profile };
             let line = unless_wanted(self.entry.wanted(), self.host.connect(self.reporter, profile.clone()));
             unless_stopped(self.host, line).await.map(|line| (line, profile))
         };
@@ -167,10 +186,7 @@ impl<H: Host> Attempt<'_, H> {
                 Ok(sent) => return Ok(sent),
                 Err(first_day) => first_day,
             };
-            let former = self.entry.item().id;
-            self.entry.make_tag(self.reporter, &profile.policy, first_day)?;
-            self.has_made_tag = true;
-            self.host.tell(self.entry.item(), News::Renamed(former));
+            self.make_tag(&profile, &Waiver::default(), first_day)?;
             (line, profile) = self.connect().await?;
         }
     }
@@ -248,10 +264,10 @@ impl<H: Host> Attempt<'_, H> {
     async fn upload(&self, line: &Line, profile: Profile, addressed: Addressed) -> anyhow::Result<(Upload, String)> {
         let Addressed { editors, bureau, is_first, is_hasty } = addressed;
         let (parcel, reporter) = (self.entry.parcel(), self.reporter.clone());
-        let check = self.entry.checker(reporter.clone());
+        let (check, past) = (self.entry.checker(reporter.clone()), self.entry.item().past());
         // Damage from before the hashing fails the check, and any since then fails the inbox's.
         let prepare = move || {
-            let upload = Upload::of_item(parcel, &reporter, &profile, is_first)?;
+            let upload = Upload::of_item(parcel, &reporter, &profile, is_first, past)?;
             check().map(|()| upload)
         };
         let upload = unless_stopped(self.host, async { spawn_blocking(prepare).await? }).await?;

@@ -55,7 +55,9 @@ pub struct Earlier {
 pub enum Gap {
     #[error("The directory, the witnesses or a shard of the log did not answer; the same command asks again")]
     Unanswered,
-    #[error("The log may have lost or pruned receipts of it, or they are too many to count")]
+    #[error(
+        "The log may have lost or pruned receipts of it, or they are too many to count, or some are under an earlier tag"
+    )]
     Partial,
     #[error("An earlier attempt was cut off before it gave its count")]
     Unclosed,
@@ -73,15 +75,17 @@ impl Account {
         };
         let Attempts { unproved, missing, is_exposed, doubt, .. } = others.unwrap_or_default();
         // Keys are no help under never-twice.
-        let is_exposed = is_exposed || tally.is_overruled || never_twice && tally.unproved.trips > 0;
+        let is_exposed =
+            is_exposed || tally.is_overruled || tally.has_sent_anyway || never_twice && tally.unproved.trips > 0;
         let doubt = doubt.or((never_twice && (!is_closed || tally.pending.trips > 0)).then_some(Doubt::Uncounted));
+        let most = if tally.is_waived { Content::Waived } else { Content::Proved };
         Self {
             proved: with_envelopes(tally.proved),
             unproved: with_envelopes(tally.unproved).saturating_add(most_bytes(unproved)),
             unknown: (with_envelopes(tally.pending) + gap.map_or(0, |_| size.max(1)))
                 .saturating_add(most_bytes(missing)),
             gap,
-            content: Content::of(is_exposed, others.is_some() && doubt.is_none()),
+            content: Content::of(is_exposed, others.is_some() && doubt.is_none()).min(most),
             speed: earlier.map_or(Speed::InFibre, |it| it.grounds.speed.min(tally.speed.unwrap_or(Speed::AtAnySpeed))),
             doubt,
             fall: None,
@@ -158,6 +162,13 @@ mod tests {
         assert_eq!(contents(pending), [Content::Proved, Content::NotKnown]);
         assert_eq!(contents(Tally { is_overruled: true, ..unproved }), [Content::NotProved; 2]);
         assert_eq!(Account::new(0, &Tally::default(), false, Some(&earlier(CLEAN)), true).content, Content::NotKnown);
+    }
+
+    #[test]
+    fn nothing_that_went_under_a_waiver_is_called_proved() {
+        let waived = Tally { is_waived: true, ..Tally::default() };
+        let [some, all] = [waived, Tally { has_sent_anyway: true, ..waived }].map(|it| account(it, Some(CLEAN), false));
+        assert_eq!((some.content, some.is_all_proved(), all.content), (Content::Waived, false, Content::NotProved));
     }
 
     #[test]

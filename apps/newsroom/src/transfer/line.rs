@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_client::{Client, Flow, NoReply, Outlook, Refusal, Status, Trip, Unfinished};
-use alibi_proof::Verdict;
+use alibi_proof::{Reason, Verdict};
 use alibi_protocol::service::{Reply, Request};
 use alibi_records::receipts::ClaimId;
 use alibi_stream::Proof;
@@ -176,6 +176,7 @@ impl Line {
     /// Starts one round trip. It is counted from now on, whether or not its reply is awaited.
     ///
     /// In a session that names an item, its proof comes only once the log has saved it as Proved. A piece's key leaves on that.
+    /// If all of her policy is waived, its reply is all the proof that it needs.
     pub(crate) fn attempt(
         &self,
         request: Request,
@@ -209,6 +210,7 @@ impl Line {
         count.received_bytes = reply.as_ref().map_or(0, |reply| reply.cargo().len() as u64);
         let refused = matches!(reply, Err(NoReply::Refused(_)));
         self.0.tally.send_modify(|tally| {
+            tally.is_waived |= !self.0.client.waived().is_empty();
             tally.pending.received_bytes += count.received_bytes;
             tally.unproved.received_bytes += if reply == Err(NoReply::Lost) { room } else { 0 };
         });
@@ -225,6 +227,9 @@ impl Line {
             let Some(saved) = self.await_log(trip.saved).await else { return };
             verdict = saved;
             prove.filter(|_| verdict.is_proved()).map(|prove| prove.send(()));
+        } else if verdict == Verdict::Unproved(Reason::SentAnyway) {
+            self.0.tally.send_modify(|tally| tally.has_sent_anyway = true);
+            prove.send(()).ok();
         }
         self.0.tally.send_modify(|tally| {
             tally.pending -= count;

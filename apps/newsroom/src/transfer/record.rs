@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use alibi_base::{Hash, Home, system};
 use alibi_client::{read_home_file, write_home_file};
+use alibi_proof::Waiver;
 use alibi_records::receipts::{Day, ItemTag};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,9 @@ pub const FOLDER: &str = "uploads";
 pub struct Kept {
     pub tag: ItemTag,
     pub first_day: Day,
+    /// What its tag stands for. It is no consent.
+    #[serde(default, skip_serializing_if = "Waiver::is_empty")]
+    pub waived: Waiver,
     /// For each choice of bureaus, where the upload began, and so must end.
     pub bureaus: BTreeMap<String, String>,
 }

@@ -24,6 +24,10 @@ pub struct Tally {
     pub pending: Count,
     /// The log found a round trip Unproved that the client may have taken for Proved.
     pub is_overruled: bool,
+    /// Some of her policy was waived, so the Proved ones prove only the rest.
+    pub is_waived: bool,
+    /// All of it was, for some round trip. That one's key left, or its reply was taken, with no proof.
+    pub has_sent_anyway: bool,
     pub last_reason: Option<Reason>,
 }
 

@@ -12,11 +12,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use alibi_base::Hash;
-use alibi_client::{Bureaus, NoReply, Outlook, Profile, Refusal, Reporter};
-use alibi_proof::Speed;
+use alibi_client::{Bureaus, Consent, NoReply, Outlook, Profile, Refusal, Reporter};
+use alibi_proof::{Speed, Waiver};
 use alibi_protocol::service::{Failure, UPLOAD_PORT};
 use alibi_protocol::upload::{Answer, Ask, MARK, Manifest, UploadId, frame, read_frame};
-use alibi_records::item::Origin;
+use alibi_records::item::{Origin, Past};
 use alibi_records::receipts::{Attempts, Day, ItemTag, NotSaved, story_key};
 use alibi_records::word::Grounds;
 use alibi_stream::{PIECE_BYTES, Stream, StreamError};
@@ -52,6 +52,8 @@ pub struct Upload {
     never_twice: bool,
     tag: ItemTag,
     first_day: Day,
+    waived: Waiver,
+    past: Past,
     /// This process made the tag, and this is the first attempt under it. So the log has no other to tell of.
     is_first: bool,
     /// With her choice of bureaus. An item of the outbox has its entry instead.
@@ -106,23 +108,31 @@ impl Upload {
         let terms = (profile.policy.canonical(), profile.story.as_deref().map(story_key), &upload.service);
         let name = Hash::of("alibi record of an upload 1", &(reporter.identity.seed(), terms, &upload.manifest));
         let record = Record::open(&reporter.home, name)?;
-        match record.kept() {
-            Some(kept) => (upload.tag, upload.first_day) = (kept.tag, kept.first_day),
+        match record.kept().filter(|kept| kept.waived.is_empty() || profile.anyway != Consent::None) {
+            Some(kept) => {
+                (upload.tag, upload.first_day, upload.waived) = (kept.tag, kept.first_day, kept.waived.clone())
+            }
             None => {
                 upload.starts_again = released::has_begun(reporter, profile, &upload.service, &upload.manifest);
                 upload.make_tag(profile, Day::of(SystemTime::now()));
             }
         }
         upload.record = Some((record.into(), profile.bureaus.to_string()));
-        (profile.item, profile.first_day) = (Some(upload.tag), upload.first_day);
+        (profile.item, profile.first_day, profile.waived) = (Some(upload.tag), upload.first_day, upload.waived.clone());
         upload.begun_at().into_iter().for_each(|bureau| profile.bureaus = Bureaus::one(&bureau));
         Ok(upload)
     }
 
     /// For the parcel of the item that the profile names. It `is_first` only if this process made the tag, and nothing has used it.
-    pub fn of_item(parcel: PathBuf, reporter: &Reporter, profile: &Profile, is_first: bool) -> anyhow::Result<Self> {
+    pub fn of_item(
+        parcel: PathBuf,
+        reporter: &Reporter,
+        profile: &Profile,
+        is_first: bool,
+        past: Past,
+    ) -> anyhow::Result<Self> {
         let upload = Self::read(&[parcel], reporter, profile, alibi_protocol::mail::SERVICE.into())?;
-        Ok(Self { tag: profile.item.context("it has no tag")?, first_day: profile.first_day, is_first, ..upload })
+        Ok(Self { tag: profile.item.context("it has no tag")?, first_day: profile.first_day, is_first, past, ..upload })
     }
 
     fn read(paths: &[PathBuf], reporter: &Reporter, profile: &Profile, service: String) -> anyhow::Result<Self> {
@@ -136,6 +146,8 @@ impl Upload {
             never_twice: profile.policy.never_twice,
             tag: ItemTag([0; _]),
             first_day: Day(0),
+            waived: profile.waived.clone(),
+            past: Past::Nothing,
             is_first: false,
             record: None,
             starts_again: false,
@@ -146,7 +158,9 @@ impl Upload {
 
     /// Makes it a new upload, and has the profile name that. The inbox's name for it changes too, so it takes over no stored bytes.
     pub fn make_tag(&mut self, profile: &mut Profile, first_day: Day) {
-        let tag = Origin::new(rand::random(), &profile.policy, first_day).tag(profile.story.as_deref());
+        self.waived = profile.waived.clone();
+        let origin = Origin::waiving(rand::random(), &profile.policy, self.waived.clone(), Past::Nothing, first_day);
+        let tag = origin.tag(profile.story.as_deref());
         (self.tag, self.first_day, self.is_first) = (tag, first_day, true);
         (profile.item, profile.first_day) = (Some(tag), first_day);
     }
@@ -158,7 +172,7 @@ impl Upload {
     /// The bureau at which an earlier attempt began.
     pub fn begun_at(&self) -> Option<String> {
         let (record, choice) = self.record.as_ref()?;
-        record.lock().kept()?.bureaus.get(choice).cloned()
+        record.lock().kept().filter(|kept| kept.waived == self.waived)?.bureaus.get(choice).cloned()
     }
 
     /// Forgets that bureau.
@@ -169,9 +183,10 @@ impl Upload {
     fn note(&self, change: impl FnOnce(&mut BTreeMap<String, String>, &str)) -> anyhow::Result<()> {
         let Some((record, choice)) = &self.record else { return Ok(()) };
         let mut record = record.lock();
-        let mut bureaus = record.kept().map(|kept| kept.bureaus.clone()).unwrap_or_default();
+        let kept = record.kept().filter(|kept| kept.waived == self.waived);
+        let mut bureaus = kept.map(|kept| kept.bureaus.clone()).unwrap_or_default();
         change(&mut bureaus, choice);
-        record.keep(Kept { tag: self.tag, first_day: self.first_day, bureaus })
+        record.keep(Kept { tag: self.tag, first_day: self.first_day, waived: self.waived.clone(), bureaus })
     }
 
     /// Whether the inbox may have stored the file, although it has not said so.
@@ -238,12 +253,13 @@ impl Upload {
         let asked = (!self.is_first).then_some((self.tag, self.first_day));
         let (findings, own) = timeout(LOG_PATIENCE, line.client().inquire(asked)).await.ok()??;
         let none = Grounds { anchors: Some(Default::default()), last_day: Day(0), speed: Speed::AtAnySpeed };
-        let (_, attempts, theirs) = findings.item.unwrap_or((self.tag, Attempts::default(), none));
-        let grounds = Grounds {
+        let (_, mut attempts, theirs) = findings.item.unwrap_or((self.tag, Attempts::default(), none));
+        let mut grounds = Grounds {
             anchors: theirs.anchors.map(|theirs| &theirs | &own),
             last_day: theirs.last_day.max(findings.today),
             speed: theirs.speed.min(line.client().speed().unwrap_or(theirs.speed)),
         };
+        self.past.limit(&mut attempts, &mut grounds.anchors);
         let disowned = disownings::learn(&self.reporter, findings.disowned).ok()?;
         Some(Earlier { attempts, fall: disowned.and_then(|list| grounds.fall(&list)), grounds })
     }
@@ -391,6 +407,12 @@ impl Upload {
 
 pub(crate) fn secret(reporter: &Reporter, item: ItemTag, manifest: &Manifest) -> Hash {
     Hash::of("alibi upload secret 2", &(reporter.identity.seed(), item, manifest))
+}
+
+/// What her consent lets her waive, if that would get past the refusal that is `why` the profile's session cannot begin.
+pub fn waiver_after(profile: &Profile, why: &anyhow::Error) -> Option<Waiver> {
+    let Some(Refusal::Plan(refusal)) = why.downcast_ref() else { return None };
+    profile.waiver_after(&profile.waived, refusal)
 }
 
 /// A first day that the log will take in place of this one, which it has refused.

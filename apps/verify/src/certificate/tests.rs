@@ -9,6 +9,8 @@ use alibi_records::snapshot::CircuitKey;
 use alibi_records::word::{KeyStart, Way};
 use serde_json::Value;
 
+use alibi_proof::Waiver;
+
 use super::*;
 
 const ANCHOR: PublicKey = PublicKey([7; 32]);
@@ -62,6 +64,7 @@ fn word() -> Word {
         since: Day(0),
         attempts: Attempts { sessions: 1, proved: 2, unproved: 4, ..Attempts::default() },
         circuits: vec![worst],
+        waived: Default::default(),
         left_out: 0,
         rests_on: Some([KeyStart::of(&ANCHOR)].into()),
     }
@@ -88,6 +91,7 @@ fn footing_of(word: &Word, close: impl FnOnce(Hash) -> Run, cosigners: usize) ->
             story: word.story.clone(),
             item: Some(word.item),
             first_day: None,
+            waived: Default::default(),
         },
         policy: word.policy.clone(),
         borders: Hash::ZERO,
@@ -215,6 +219,29 @@ fn a_word_shows_proved_content_only_under_the_policy_and_from_the_first_day_that
     assert_eq!(doubt(&Policy::new("RU".parse().ok(), false), 9), Some(Doubt::OtherTerms));
     let undated = certificate(1, |word| word.since = Day(1));
     assert_eq!(undated.check(&network(), None).unwrap().word.content(), Content::NotKnown);
+}
+
+#[test]
+fn a_certificate_shows_a_waiver_that_either_its_sender_or_the_log_names_and_what_went_before_it() {
+    use alibi_records::item::Past;
+    let (none, some) = (Waiver::default(), Waiver::of_all(&Policy::new("GB".parse().ok(), false)));
+    let checked = |hers: &Waiver, logs: &Waiver, past| {
+        let mut listing = listing(1);
+        let origin = Origin::waiving([5; 16], &word().policy, hers.clone(), past, Day(9));
+        listing.statement = listing.statement.with_origin(&key(2), origin);
+        let word = Word { item: listing.statement.item, since: Day(9), waived: logs.clone(), ..word() };
+        let certificate = Certificate::read(Certificate::new(listing, word.sign(&key(1))).to_json().as_bytes());
+        let certificate = certificate.unwrap().unwrap();
+        let certified = certificate.check(&network(), None).unwrap();
+        assert!(certified.to_string().contains("WAIVED, and so not proved: GB"));
+        (certified.word.content(), certified.word.attempts.is_counted(), certified.word.rests_on.is_some())
+    };
+    assert_eq!(checked(&some, &some, Past::Nothing), (Content::Waived, true, true));
+    assert_eq!(checked(&some, &some, Past::Proved), (Content::Waived, false, false));
+    assert_eq!(checked(&some, &some, Past::NotKnown).0, Content::NotKnown);
+    for (hers, logs) in [(&some, &none), (&none, &some)] {
+        assert_eq!(checked(hers, logs, Past::Nothing).0, Content::NotKnown);
+    }
 }
 
 /// Its log is one of release 0.7.0 or 0.8.0, which signed these fields in this order.

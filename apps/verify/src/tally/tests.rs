@@ -45,6 +45,24 @@ fn limits(context: &Context, policy: &Policy) -> [u32; 3] {
 }
 
 #[test]
+fn an_audit_fails_for_a_waived_country_however_fast_the_round_trip_and_never_passes_in_silence() {
+    let mut context = context(STAGES);
+    let times = Times::from(Timings::summed(&limits(&context, &never("BY"))));
+    assert_eq!(audit(&context, never("BY"), times).outcome(), "passed");
+    context.session.waived = Waiver::of_all(&never("BY"));
+    assert_eq!(Vec::from_iter(audit(&context, never("BY"), times).faults.into_keys()), [Fault::Waived]);
+    assert_eq!(audit(&context, never("CN"), times).outcome(), "passed, but says nothing of what was waived: BY");
+
+    let (circuit, mut own) = (Circuits::default().add(&context).unwrap(), Tally::new(Question::default()));
+    let claim = Claim { seq: 0, snapshot: SnapshotId { number: 1, hash: None }, lease_age_ms: 0, measured: Ok(times) };
+    own.receipt(&circuit, Day(1), &claim, Verdict::FORGED, None);
+    assert!(own.report().faults.contains_key(&Fault::Waived));
+
+    context.session.waived = Waiver::of_all(&context.policy);
+    assert!(Circuits::default().add(&context).is_err(), "a receipt may not name what its session waives");
+}
+
+#[test]
 fn a_receipt_answers_another_policy_stage_by_stage() {
     let released = |stages: [u32; 3]| {
         let (rtt_us, stages) = (stages.iter().sum(), released::StageTimes::Three(stages));

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use alibi_base::{BadInput, files};
 use alibi_parcel::{FILES, MESSAGE, as_posted};
 use alibi_protocol::upload::measure;
-use alibi_records::receipts::Cosigners;
+use alibi_records::receipts::{Content, Cosigners};
 use alibi_records::{Disowned, Network};
 use alibi_verify::{Certificate, Contents, Found, Measure};
 
@@ -48,6 +48,11 @@ pub fn verify(
     match passes {
         false if !is_vouched => writeln!(out, "{NOT_TRUSTED}")?,
         true => writeln!(out, "The certificate holds.")?,
+        false if certified.word.content() == Content::Waived => writeln!(
+            out,
+            "The certificate is genuine, and shows the rest of the policy Proved, but FAILS for what was waived: {}.",
+            certified.word.waived
+        )?,
         false => writeln!(out, "The certificate is genuine, but FAILS to show that all of the content was Proved.")?,
     }
     let mut doubts = Vec::new();

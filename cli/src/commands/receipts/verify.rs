@@ -119,6 +119,9 @@ impl Verify {
         if *proved > 0 && bundle.is_none() {
             writeln!(out, "Of those, {}.", alibi_verify::describe_speeds(speeds))?;
         }
+        if let Some(waived) = checked.waived.if_any() {
+            writeln!(out, "In some of them, {}.", waived.warning())?;
+        }
         if *by_released_rule > 0 && bundle.is_none() {
             writeln!(out, "{}.", released_rule(*by_released_rule))?;
         }

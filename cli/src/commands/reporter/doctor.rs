@@ -121,5 +121,6 @@ pub fn in_words(outlook: &Outlook) -> String {
         1 => ", by way of a landmark".to_owned(),
         several => format!(", by way of {several} landmarks"),
     };
-    format!("ready; a round trip to {} takes {}{limit}{via}", outlook.bureau, ms(outlook.rtt))
+    let waived = outlook.waived.if_any().map(|it| format!("; {}", it.warning())).unwrap_or_default();
+    format!("ready; a round trip to {} takes {}{limit}{via}{waived}", outlook.bureau, ms(outlook.rtt))
 }

@@ -53,9 +53,11 @@ pub async fn run(Forecast { from, link, home, way_in, json, policy }: &Forecast)
         ..reporter.profile(Settings { policy: policy.given(&reporter.settings)?, ..Settings::default() }, None)?
     };
     let heading = format!("From {}, on {link}, {}:", place.name, describe(&profile.policy));
-    let advice::Forecast { bureaus, in_the_way } = way_in.enter(reporter, profile, Client::forecast).await?;
+    let advice::Forecast { bureaus, in_the_way, waiver } = way_in.enter(reporter, profile, Client::forecast).await?;
 
-    json.note(json!({ "bureaus": Vec::from_iter(bureaus.iter().map(in_json)), "in_the_way": in_the_way }));
+    json.note(
+        json!({ "bureaus": Vec::from_iter(bureaus.iter().map(in_json)), "in_the_way": in_the_way, "waiver": waiver }),
+    );
     if !json.wanted {
         let width = bureaus.iter().map(|chance| chance.bureau.chars().count()).max().unwrap_or(0);
         writeln!(stdout(), "{heading}")?;
@@ -64,6 +66,7 @@ pub async fn run(Forecast { from, link, home, way_in, json, policy }: &Forecast)
             let countries = Vec::from_iter(in_the_way.iter().map(Country::as_str)).join(", ");
             writeln!(stdout(), "In the way: {countries}. With the rest of your policy, a bureau should be provable.")?;
         }
+        waiver.iter().try_for_each(|waiver| writeln!(stdout(), "With --anyway you should have to waive: {waiver}."))?;
     }
     Ok(if bureaus.iter().any(|chance| chance.spare_us.is_ok()) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

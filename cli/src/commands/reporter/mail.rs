@@ -10,6 +10,7 @@ use alibi_client::{Bureaus, Client, Profile, Reporter};
 use alibi_newsroom::loan;
 use alibi_newsroom::mail::{Facts, Fallen, Fetched, Host, Item, Mailbox, News, Outbox, Reply, State, Unjudged};
 use alibi_newsroom::transfer::Line;
+use alibi_proof::Waiver;
 use alibi_protocol::mail::ItemId;
 use alibi_records::Disowned;
 use alibi_records::receipts::Content;
@@ -18,6 +19,7 @@ use anyhow::{Context, anyhow};
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;
 
+use super::anyway::{self, Anyway};
 use super::json::Json;
 use super::send_file::{Accept, Meter};
 use super::way_in::WayIn;
@@ -44,6 +46,8 @@ pub struct Post {
     #[command(flatten)]
     input: letters::InputArgs,
     #[command(flatten)]
+    anyway: Anyway,
+    #[command(flatten)]
     accept: Accept,
     #[command(flatten)]
     session: SessionArgs,
@@ -54,13 +58,13 @@ pub struct Post {
 #[derive(clap::Args)]
 pub struct Tend {
     /// Only list it; nothing is sent
-    #[arg(long, conflicts_with_all = ["watch", "remove", "bureau", "resume"])]
+    #[arg(long, conflicts_with_all = ["watch", "remove", "bureau", "resume", "anyway"])]
     list: bool,
     /// Keep going until editors have every item
     #[arg(long)]
     watch: bool,
     /// Destroy your copy of this item, and send nothing; a bureau keeps what it has
-    #[arg(long, value_name = "ITEM", conflicts_with_all = ["watch", "bureau", "resume"])]
+    #[arg(long, value_name = "ITEM", conflicts_with_all = ["watch", "bureau", "resume", "anyway"])]
     remove: Option<String>,
     /// Have every item go to this bureau instead; or several between commas, or `any`
     #[arg(long, value_name = "NAME")]
@@ -68,6 +72,9 @@ pub struct Tend {
     /// Let items, and the asking after them, go on after a stop at your --stop-after
     #[arg(long)]
     resume: bool,
+    /// Let this item go as `post --anyway` would: waive what cannot be proved, and prove the rest
+    #[arg(long, value_name = "ITEM")]
+    anyway: Option<String>,
     #[command(flatten)]
     home: HomeArgs,
     #[command(flatten)]
@@ -85,6 +92,8 @@ pub struct Replies {
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
     #[command(flatten)]
+    anyway: Anyway,
+    #[command(flatten)]
     accept: Accept,
     #[command(flatten)]
     session: SessionArgs,
@@ -94,13 +103,16 @@ pub struct Replies {
 
 /// Writes the item's id to standard output, and the rest to standard error.
 pub async fn post(asked: &Post) -> anyhow::Result<ExitCode> {
-    let ((reporter, profile), json) = (asked.session.profile_for(&asked.paths)?, &asked.json);
+    let ((reporter, mut profile), json) = (asked.session.profile_for(&asked.paths)?, &asked.json);
+    profile.anyway = asked.anyway.is_given.into();
     let (outbox, areas) = (Outbox::of(&reporter), &asked.session.settings.policy.parts.never_area);
     let sources = asked.input.gather(asked.message.as_deref(), &asked.paths, areas, &reporter.home)?;
     let mut item = outbox.post(sources, &profile).context("nothing was posted")?;
     json.note(json!({ "item": item.id, "files": item.files, "files_bytes": item.files_bytes, "facts": null }));
     eprintln!("Sealed into your outbox: {}", files_in_words(item.files, item.files_bytes));
-    if !json.wanted {
+    // A waiver gives it another id.
+    let is_id_told = asked.later || !asked.anyway.is_given;
+    if is_id_told && !json.wanted {
         println!("{}", item.id);
     }
     if asked.later {
@@ -110,11 +122,13 @@ pub async fn post(asked: &Post) -> anyhow::Result<ExitCode> {
     let terminal = Terminal::new(&asked.session.way_in)?;
     // Whatever fails from here on is not bad input, which would mean that nothing was sealed.
     let delivered = outbox.deliver(item.id, &terminal).await;
-    if let Some(id) = terminal.renamed.get() {
+    if let Some(id) = terminal.renamed.get().or((!is_id_told).then_some(item.id)) {
         item.id = id;
         json.note(json!({ "item": id }));
         (!json.wanted).then(|| println!("{id}"));
     }
+    let waived = terminal.waived.take();
+    anyway::tell(&waived, json);
     let facts = delivered.map_err(|why| match terminal.may_have_arrived.get() {
         true => anyhow!("the item may have arrived, and waits in your outbox, which finds out: {why:#}"),
         false => anyhow!("the item is not delivered yet, and waits in your outbox: {why:#}"),
@@ -125,6 +139,7 @@ pub async fn post(asked: &Post) -> anyhow::Result<ExitCode> {
         eprintln!("Your app or another command has had {:.8} stored: {}.", item.id, facts_in_words(&facts));
     }
     terminal.tend_besides(&outbox, Some(&item)).await;
+    anyway::check(&waived, "delivered")?;
     anyhow::ensure!(
         asked.accept.passes(facts.all_proved, facts.content_proved),
         "delivered, but not all of it is Proved and saved"
@@ -147,10 +162,14 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
     if asked.resume {
         outbox.resume()?;
     }
-    let tended = match sends {
-        true if asked.watch => outbox.watch(false, &Terminal::new(&asked.way_in)?).await.map(|()| true),
-        true => outbox.tend(None, &Terminal::new(&asked.way_in)?).await,
-        false => Ok(true),
+    if let Some(typed) = &asked.anyway {
+        outbox.send_anyway(typed)?;
+    }
+    let terminal = sends.then(|| Terminal::new(&asked.way_in)).transpose()?;
+    let tended = match &terminal {
+        Some(terminal) if asked.watch => outbox.watch(false, terminal).await.map(|()| true),
+        Some(terminal) => outbox.tend(None, terminal).await,
+        None => Ok(true),
     };
     let has_stopped = sends && outbox.list()?.items.iter().any(|item| item.is_unasked);
     let mut unjudged = None;
@@ -179,6 +198,7 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
     anyhow::ensure!(is_well, "not every bureau has said whether it still has your items");
     anyhow::ensure!(!sends || listing.items.iter().all(|item| !item.is_unjudged(disowned)), Unjudged);
     anyhow::ensure!(is_judged, UNJUDGED);
+    terminal.iter().try_for_each(|terminal| anyway::check(&terminal.waived.take(), "every item is delivered"))?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -187,7 +207,7 @@ pub async fn replies(asked: &Replies) -> anyhow::Result<ExitCode> {
     let (mailbox, terminal) = (Mailbox::of(&reporter), Terminal::new(&asked.session.way_in)?);
     let chosen = asked.session.settings.given(mailbox.settings().as_ref().unwrap_or(&reporter.settings))?;
     asked.out.iter().try_for_each(|out| mailbox.inspect_for(out))?;
-    let mut collected = mailbox.collect(chosen, asked.session.story.clone(), &terminal).await?;
+    let mut collected = mailbox.collect(chosen, asked.session.story.clone(), asked.anyway.is_given, &terminal).await?;
     let mut shown = Vec::new();
     for reply in mailbox.replies()?.iter().filter(|reply| !asked.new || collected.new.contains(&reply.id)) {
         let folder = asked.out.as_ref().map(|out| mailbox.unpack(reply.id, out)).transpose();
@@ -205,6 +225,7 @@ pub async fn replies(asked: &Replies) -> anyhow::Result<ExitCode> {
     for tally in collected.idle_tallies.iter().filter(|tally| tally.unproved.trips > 0) {
         eprintln!("At a bureau that had nothing for you: {}", running::in_words(tally));
     }
+    anyway::tell(&collected.waived, &asked.json);
     let passed_over = Vec::from_iter(collected.passed_over.iter().map(|why| format!("{why:#}")));
     asked.json.note(json!({ "bureaus_asked": collected.asked, "passed_over": passed_over }));
     passed_over.iter().for_each(|why| eprintln!("Passed over: {why}"));
@@ -215,6 +236,7 @@ pub async fn replies(asked: &Replies) -> anyhow::Result<ExitCode> {
         terminal.tend_besides(&Outbox::of(&reporter), None).await;
     }
     let Some(last) = collected.troubles.pop() else {
+        anyway::check(&collected.waived, "every bureau has answered")?;
         let is_all_proved = collected.tallies.iter().all(|tally| tally.unproved.trips == 0);
         anyhow::ensure!(!collected.may_be_exposed, "an Unproved round trip may have exposed some of it");
         anyhow::ensure!(
@@ -265,13 +287,16 @@ fn in_json(item: &Item, disowned: Option<&Disowned>) -> serde_json::Value {
     let state = item.state_to_show(disowned);
     json!({
         "id": id, "story": story, "posted_ms": posted_ms, "files": files, "files_bytes": files_bytes, "state": state,
-        "is_unasked": is_unasked,
+        "is_unasked": is_unasked, "anyway": item.anyway, "waived": item.waived().if_any(), "would_waive": item.would_waive(),
     })
 }
 
 fn in_words(item: &Item, disowned: Option<&Disowned>) -> String {
     let state = match &item.state_to_show(disowned) {
         State::Waiting { trouble: None } => "waiting".to_owned(),
+        State::Waiting { trouble: Some(why) } if item.would_waive().is_some() => {
+            format!("waiting: {why}. For this item, that is `alibi outbox --anyway {:.8}`", item.id)
+        }
         State::Waiting { trouble: Some(why) } => format!("waiting: {why}"),
         State::Stopped => "stopped at your --stop-after; `alibi outbox --resume` lets it go on".to_owned(),
         State::Stored { keeping: Some(why), .. } => format!("an editor has it, but {why}"),
@@ -281,17 +306,19 @@ fn in_words(item: &Item, disowned: Option<&Disowned>) -> String {
         }
     };
     let (time, files) = (time_in_words(item.posted_ms), files_in_words(item.files, item.files_bytes));
-    format!("{}  {time}  {:?}  {files}\n  {}", item.id, item.story, plain(&state))
+    let waived = item.waived().if_any().map(|it| format!("\n  {}", it.warning())).unwrap_or_default();
+    format!("{}  {time}  {:?}  {files}\n  {}{waived}", item.id, item.story, plain(&state))
 }
 
 fn facts_in_words(facts: &Facts) -> String {
     let content = match facts.content {
         Content::Proved => "all of its content went",
+        Content::Waived => "EXCEPT for what was waived, all of its content went",
         Content::NotKnown => "not all of its content is known to have gone",
         Content::NotProved => "not all of its content went",
     };
     let (bound, count) = (if facts.is_count_whole { "" } else { "at least " }, HumanCount(facts.unproved_round_trips));
-    let speed = if facts.content_proved { format!(" ({})", facts.speed) } else { String::new() };
+    let speed = if facts.content >= Content::Waived { format!(" ({})", facts.speed) } else { String::new() };
     format!("{content} by Proved round trips{speed}; Unproved round trips: {bound}{count}")
 }
 
@@ -309,6 +336,8 @@ struct Terminal<'a> {
     may_have_arrived: Cell<bool>,
     /// The id that an item was last given.
     renamed: Cell<Option<ItemId>>,
+    /// Of the items that were renamed or have begun to leave.
+    waived: RefCell<Waiver>,
 }
 
 impl<'a> Terminal<'a> {
@@ -323,6 +352,7 @@ impl<'a> Terminal<'a> {
             has_stored: Cell::default(),
             may_have_arrived: Cell::default(),
             renamed: Cell::default(),
+            waived: RefCell::default(),
         })
     }
 
@@ -363,6 +393,9 @@ impl Host for Terminal<'_> {
         if !matches!(news, News::Progress(..)) {
             meters.retain(|(_, of), _| *of != id && !matches!(news, News::Renamed(former) if former == *of));
         }
+        if matches!(news, News::Leaving(..) | News::Renamed(_)) {
+            self.waived.replace_with(|all| all.and(&item.waived()));
+        }
         match news {
             News::Leaving(masthead, size) => {
                 let sealed_to = masthead.editors.iter().filter(|card| item.sealed_to.contains(&card.key));
@@ -394,7 +427,9 @@ impl Host for Terminal<'_> {
             News::Arrived(_) => {}
             News::MayHaveArrived => self.may_have_arrived.set(true),
             News::Delayed(why) => {
-                let said = format!("Waiting with {id:.8}: {why:#}");
+                let how =
+                    item.would_waive().map(|_| format!(". For this item, that is `alibi outbox --anyway {id:.8}`"));
+                let said = format!("Waiting with {id:.8}: {why:#}{}", how.unwrap_or_default());
                 if self.last_delays.borrow_mut().insert(id, said.clone()).as_ref() != Some(&said) {
                     eprintln!("{said}");
                 }
@@ -406,7 +441,12 @@ impl Host for Terminal<'_> {
             }
             News::Renamed(former) => {
                 self.renamed.set(Some(id));
-                eprintln!("This machine's date is ahead of the log's, so the item {former:.8} is now {id}.")
+                match item.waived().if_any() {
+                    Some(waived) => eprintln!("The item {former:.8} is now {id}, and goes anyway, waiving {waived}."),
+                    None => {
+                        eprintln!("This machine's date is ahead of the log's, so the item {former:.8} is now {id}.")
+                    }
+                }
             }
             News::Kept(why) => eprintln!("An editor has {id:.8}, but {why}."),
             News::Fetched => eprintln!("An editor has {id:.8}, and two keys can open it, so it leaves your outbox."),

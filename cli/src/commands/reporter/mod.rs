@@ -1,5 +1,6 @@
 //! The reporter's commands.
 
+mod anyway;
 mod app;
 mod doctor;
 mod errands;

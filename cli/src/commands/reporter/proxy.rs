@@ -7,6 +7,7 @@ use std::time::Duration;
 use alibi_client::{Driver, Refusal, Reporter, Status};
 use alibi_newsroom::transfer::{Line, proxy};
 
+use super::anyway::{self, Anyway};
 use super::{SessionArgs, doctor, running};
 
 /// Unproved round trips come in bursts, which are told in one line.
@@ -21,13 +22,16 @@ pub struct Proxy {
     #[arg(long, value_name = "UID")]
     allow_user: Vec<u32>,
     #[command(flatten)]
+    anyway: Anyway,
+    #[command(flatten)]
     session: SessionArgs,
 }
 
-/// Runs until it is stopped. Exits 0 only if every round trip was Proved and saved.
+/// Runs until it is stopped. Exits 0 only if every round trip was Proved and saved, with nothing waived.
 pub async fn run(asked: Proxy) -> anyhow::Result<ExitCode> {
     Driver::return_freed_memory();
-    let (reporter, profile) = asked.session.profile()?;
+    let (reporter, mut profile) = asked.session.profile()?;
+    profile.anyway = asked.anyway.is_given.into();
     let listener = proxy::listen(asked.listen).await?;
     let timing = profile.timing;
     let (line, first) = match asked.session.way_in.enter(reporter.clone(), profile.clone(), running::connect).await {
@@ -52,6 +56,7 @@ pub async fn run(asked: Proxy) -> anyhow::Result<ExitCode> {
     warning.abort();
     let (tally, saved) = running::close(&line).await;
     eprintln!("{}", running::in_words(&tally));
+    anyway::check(&line.client().waived(), "the session is closed, and its round trips were sent")?;
     Ok(if saved && tally.unproved.trips + tally.pending.trips == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
@@ -62,7 +67,9 @@ async fn tell_of_circuits(line: &Line, reporter: &Reporter, mut told: Status) {
     while status.changed().await.is_ok() {
         let latest = status.borrow_and_update().clone();
         match (&latest, &told) {
-            (Status::Ready(new), Status::Ready(old)) if new.relays == old.relays => continue,
+            (Status::Ready(new), Status::Ready(old)) if new.relays == old.relays && new.waived == old.waived => {
+                continue;
+            }
             (Status::Starting | Status::Stopped(_), _) => continue,
             _ if latest == told => continue,
             (Status::Ready(_), Status::Blocked(_)) => reporter.note_contact(),

@@ -38,7 +38,8 @@ pub async fn close(line: &Line) -> (Tally, bool) {
 }
 
 pub fn in_words(tally: &Tally) -> String {
-    let parts = [("Proved and saved", tally.proved), ("Unproved", tally.unproved), ("not yet saved", tally.pending)];
+    let proved = if tally.is_waived { "Proved except for what was waived, and saved" } else { "Proved and saved" };
+    let parts = [(proved, tally.proved), ("Unproved", tally.unproved), ("not yet saved", tally.pending)];
     let parts = parts.iter().enumerate().filter(|(place, (_, count))| *place < 2 || count.trips > 0);
     let parts =
         parts.map(|(_, (what, count))| format!("{} {what} ({})", HumanCount(count.trips), DecimalBytes(count.bytes())));

@@ -5,13 +5,13 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use alibi_base::{BadInput, codec};
-use alibi_client::{Client, NoReply, Profile, Refusal, Reporter, Trip, Unfinished};
+use alibi_client::{Client, Consent, NoReply, Profile, Refusal, Reporter, Trip, Unfinished};
 use alibi_proof::Verdict;
-use alibi_protocol::advice::Purpose;
 use alibi_protocol::service::{Failure, INBOX_STORED, Reply, Request};
 use anyhow::{Context, anyhow, bail};
 use serde_json::json;
 
+use super::anyway::{self, Anyway};
 use super::json::Json;
 use super::{SessionArgs, block_on, message, nothing_sent};
 
@@ -29,9 +29,8 @@ pub struct Send {
     /// The bureau's service that gets it
     #[arg(long, value_name = "NAME", default_value = INBOX)]
     service: String,
-    /// If no circuit can prove your policy, send by one that has no relay in your countries. That is Unproved, and exits 1
-    #[arg(long)]
-    anyway: bool,
+    #[command(flatten)]
+    anyway: Anyway,
     #[command(flatten)]
     session: SessionArgs,
     #[command(flatten)]
@@ -49,7 +48,8 @@ pub fn run(asked: &Send) -> anyhow::Result<ExitCode> {
 
 async fn prepare_and_send(asked: &Send) -> anyhow::Result<ExitCode> {
     // Every option is checked before standard input is read, since that can be read only once.
-    let (reporter, profile) = asked.session.profile()?;
+    let (reporter, mut profile) = asked.session.profile()?;
+    profile.anyway = if asked.anyway.is_given { Consent::Everything } else { Consent::None };
     asked.json.note(json!({ "timing": profile.timing }));
     let request = Request::Message {
         service: asked.service.clone(),
@@ -62,6 +62,7 @@ async fn prepare_and_send(asked: &Send) -> anyhow::Result<ExitCode> {
         if failure == Some(&Failure::UnreachableHere)
             && asked.json.says("verdict", "proved")
             && asked.json.says("saved", true)
+            && asked.json.get("waived").is_none_or(|waived| waived.is_null())
         {
             eprintln!("That instance cannot reach its inbox; trying another.");
             tokio::time::sleep(UNTIL_AILING).await;
@@ -77,14 +78,7 @@ async fn prepare_and_send(asked: &Send) -> anyhow::Result<ExitCode> {
                 }
             }
         }
-        let refusal = outcome.as_ref().err().and_then(anyhow::Error::downcast_ref);
-        match refusal.filter(|_| asked.anyway && asked.json.says("delivery", "not_sent")) {
-            Some(Refusal::Plan(refusal)) if refusal.cause.rules_out_proof() => {
-                eprintln!("Sending anyway, since {}.", refusal.cause);
-                send(reporter, Profile { purpose: Purpose::SendAnyway, ..profile }, request.clone(), &asked.json).await
-            }
-            _ => outcome,
-        }
+        outcome
     };
     asked.session.way_in.enter(reporter, profile, attempt).await
 }
@@ -164,7 +158,12 @@ async fn follow(client: &Client, trip: Trip, has_choice: bool, is_for_inbox: boo
     if saved.map(|(_, verdict)| verdict).or(verdict).is_some_and(Verdict::is_proved) {
         json.note(json!({ "speed": speed }));
     }
+    let waived = client.waived();
+    anyway::tell(&waived, json);
     match (saved, &closed) {
+        (Some((id, Verdict::Proved { .. })), _) if !waived.is_empty() => {
+            eprintln!("The rest of your policy is Proved and saved: receipt {id} ({speed})")
+        }
         (Some((id, Verdict::Proved { .. })), _) => eprintln!("Proved and saved: receipt {id} ({speed})"),
         (Some((id, Verdict::Unproved(reason))), _) => eprintln!("Unproved and saved: receipt {id} ({reason})"),
         (None, _) => {}
@@ -175,7 +174,7 @@ async fn follow(client: &Client, trip: Trip, has_choice: bool, is_for_inbox: boo
     }
     delivered?;
     match saved.map(|(_, verdict)| verdict).ok_or(verdict.and_then(Verdict::reason)) {
-        Ok(Verdict::Proved { .. }) => Ok(()),
+        Ok(Verdict::Proved { .. }) => anyway::check(&waived, "delivered"),
         Ok(Verdict::Unproved(reason)) | Err(Some(reason)) => bail!("delivered, but Unproved: {reason}"),
         Err(None) if is_lost => bail!("delivered, but its receipt is not saved, and could not be kept in your home"),
         Err(None) => bail!("delivered, but its receipt is not saved yet"),

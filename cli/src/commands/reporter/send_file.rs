@@ -4,16 +4,17 @@ use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::pin::pin;
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use alibi_client::{Bureaus, Outlook, Profile, Reporter};
-use alibi_newsroom::transfer::upload::{Progress, TooEarly, Upload, earlier_day};
+use alibi_newsroom::transfer::upload::{Progress, TooEarly, Upload, earlier_day, waiver_after};
 use alibi_newsroom::transfer::{Account, Estimate, Line};
-use alibi_records::receipts::{Attempts, Content};
+use alibi_records::receipts::{Attempts, Content, Day};
 use anyhow::{Context, anyhow};
 use indicatif::{DecimalBytes, HumanCount, HumanDuration, ProgressBar, ProgressStyle};
 use serde_json::json;
 
+use super::anyway::{self, Anyway};
 use super::json::Json;
 use super::{SessionArgs, doctor, nothing_sent, running};
 
@@ -30,6 +31,8 @@ pub struct SendFile {
     /// The bureau's service that gets it
     #[arg(long, value_name = "NAME", default_value = "inbox")]
     service: String,
+    #[command(flatten)]
+    anyway: Anyway,
     #[command(flatten)]
     accept: Accept,
     #[command(flatten)]
@@ -75,14 +78,22 @@ async fn connect(
 /// Writes where the file was stored to standard output, and the rest to standard error.
 pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
     let (reporter, mut profile) = asked.session.profile_for(&asked.paths)?;
+    profile.anyway = asked.anyway.is_given.into();
     let chosen = profile.bureaus.clone();
     let prepared = Upload::prepare(&asked.paths, &reporter, &mut profile, asked.service.clone());
     let (json, mut upload) = (&asked.json, prepared.map_err(nothing_sent)?);
     let manifest = upload.manifest();
     json.note(json!({ "timing": profile.timing, "size": manifest.size, "sha256": manifest.sha256.to_string() }));
-    let enter = async |reporter: &Reporter, profile| connect(reporter, profile, &chosen, &upload).await;
-    let (mut line, outlook) =
-        asked.session.way_in.enter(reporter.clone(), profile.clone(), enter).await.map_err(nothing_sent)?;
+    let (mut line, outlook) = loop {
+        let enter = async |reporter: &Reporter, profile| connect(reporter, profile, &chosen, &upload).await;
+        let entered = asked.session.way_in.enter(reporter.clone(), profile.clone(), enter).await;
+        let Some(waived) = entered.as_ref().err().and_then(|why| waiver_after(&profile, why)) else {
+            break entered.map_err(nothing_sent)?;
+        };
+        (profile.waived, profile.bureaus) = (waived, chosen.clone());
+        upload.make_tag(&mut profile, Day::of(SystemTime::now()));
+    };
+    json.note(json!({ "waived": profile.waived.if_any() }));
     forecast(&upload, &outlook);
     let forecast_s = upload.forecast(&outlook).map(|time| time.as_secs_f64());
     json.note(json!({ "circuit": doctor::in_json(&outlook), "forecast_s": forecast_s }));
@@ -136,6 +147,7 @@ pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
         writeln!(stdout(), "Stored as {path}, and its hash is checked")
             .context("delivered, but where it is stored could not be written")?;
     }
+    anyway::check(&profile.waived, "delivered")?;
     anyhow::ensure!(
         saved && asked.accept.passes(account.is_all_proved(), account.content.is_proved()),
         "delivered, but not all of it is Proved and saved"
@@ -183,6 +195,9 @@ fn tell_count(account: &Account, others: Option<Attempts>, json: &Json) {
             "All of its content went by Proved round trips ({speed}). The others may have crossed a forbidden country, but \
              their pieces' keys never left this machine. The option --accept-proved-content accepts that, here and in an audit"
         ),
+        (Content::Waived, _) => {
+            eprintln!("All of its content went by round trips that were Proved EXCEPT for what was waived ({speed})")
+        }
         (Content::NotKnown, _) => eprintln!(
             "Some of its content may have gone by Unproved round trips: that is not known{}",
             account.doubt.map(|doubt| format!(", since {doubt}")).unwrap_or_default()

@@ -1,6 +1,6 @@
 //! What a reporter could prove from a place where she has pinged nothing.
 
-use alibi_proof::Country;
+use alibi_proof::{Country, Waiver};
 use serde::{Deserialize, Serialize};
 
 use super::Cause;
@@ -33,6 +33,8 @@ pub struct Forecast {
     pub bureaus: Vec<Chance>,
     /// If no bureau is provable, some forbidden countries without which one would be. Each of them has to go.
     pub in_the_way: Vec<Country>,
+    /// And the least that she could waive instead, with no relay or bureau in any of her regions.
+    pub waiver: Option<Waiver>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

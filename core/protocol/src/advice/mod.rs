@@ -3,16 +3,18 @@
 mod forecast;
 pub mod queue;
 mod refusal;
+mod waiving;
 
 use std::time::Duration;
 
 use alibi_base::{Peer, Private, PublicKey};
-use alibi_proof::{Point, Policy};
+use alibi_proof::{Point, Policy, Waiver};
 use alibi_records::snapshot::Entry;
 use serde::{Deserialize, Serialize};
 
 pub use self::forecast::{Chance, Forecast, LastMile};
 pub use self::refusal::{Cause, Refusal};
+pub use self::waiving::{least_waiver, most_kept};
 
 /// Slack at which about one round trip in a hundred fails.
 pub const GOOD_US: i32 = 2_000;
@@ -68,6 +70,8 @@ pub struct Goal {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     pub goal: Goal,
+    /// What circuits need not prove of the goal's policy. No relay or bureau may be in those regions either.
+    pub waived: Waiver,
     /// Entry relays that the client would like to keep.
     pub guards: Vec<RelayId>,
     /// Volunteers that have seen its address already, and so are its scouts where they will do.
@@ -102,7 +106,7 @@ pub enum Purpose {
     Examine,
     /// She wants no plan, but [`Answer::Forecast`] for the goal's town and this connection.
     Forecast(LastMile),
-    /// Nothing proves, and she wants quick circuits with no relay in her regions. They need meet no limit.
+    /// She would waive what cannot be proved, so even a busy planner's refusal says what that is.
     SendAnyway,
 }
 
@@ -116,6 +120,7 @@ impl Request {
     pub fn new(goal: Goal) -> Self {
         Self {
             goal,
+            waived: Waiver::default(),
             guards: Vec::new(),
             sample: Vec::new(),
             shunned: Vec::new(),

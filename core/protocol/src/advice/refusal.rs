@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use alibi_proof::{Country, Reason};
+use alibi_proof::{Country, Reason, Waiver};
 use serde::{Deserialize, Serialize};
 
 /// `Display` gives the cause and the remedy, in a sentence or two for the reporter.
@@ -11,8 +11,8 @@ pub struct Refusal {
     pub cause: Cause,
     /// Other endpoints that should prove from the same place under the same policy, nearest first.
     pub bureaus: Vec<String>,
-    /// Some of several forbidden countries, without which this endpoint should prove.
-    pub in_the_way: Vec<Country>,
+    /// The least that she could waive, with all that she has waived already, and then get a circuit.
+    pub waiver: Option<Waiver>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -135,7 +135,7 @@ impl Refusal {
 
 impl From<Cause> for Refusal {
     fn from(cause: Cause) -> Self {
-        Self { cause, bureaus: Vec::new(), in_the_way: Vec::new() }
+        Self { cause, bureaus: Vec::new(), waiver: None }
     }
 }
 
@@ -223,13 +223,18 @@ impl fmt::Display for Cause {
 impl fmt::Display for Refusal {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         write!(out, "{}", self.cause)?;
-        if !self.in_the_way.is_empty() {
-            let countries = Vec::from_iter(self.in_the_way.iter().map(Country::as_str));
-            write!(out, "; it should work without {}", countries.join(", "))?;
+        match self.cause.remedy() {
+            _ if !self.bureaus.is_empty() => write!(out, "; these bureaus should work: {}", self.bureaus.join(", "))?,
+            Some(remedy) => write!(out, "; {remedy}")?,
+            None => {}
         }
-        if !self.bureaus.is_empty() {
-            return write!(out, "; these bureaus should work: {}", self.bureaus.join(", "));
+        match &self.waiver {
+            Some(waiver) if waiver.never_twice => {
+                write!(out, ". Only `alibi send --anyway` can send it, by leaving unproved: {waiver}")
+            }
+            Some(waiver) => write!(out, ". Or --anyway sends it, and leaves unproved only: {waiver}"),
+            None if self.cause.rules_out_proof() => write!(out, ". Or --anyway waives what cannot be proved"),
+            None => Ok(()),
         }
-        self.cause.remedy().map_or(Ok(()), |remedy| write!(out, "; {remedy}"))
     }
 }

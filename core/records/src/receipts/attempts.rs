@@ -1,7 +1,7 @@
 //! What the log has of the sessions in which a reporter has tried to send one item, and the verdict that follows.
 
 use alibi_base::PublicKey;
-use alibi_proof::{Reason, Verdict};
+use alibi_proof::{Reason, Verdict, Waiver};
 use serde::{Deserialize, Serialize};
 
 use crate::receipts::{Context, ItemTag, Session, SessionId, short_hash};
@@ -59,6 +59,8 @@ pub enum Content {
     NotProved,
     #[default]
     NotKnown,
+    /// It did, but only under what a waiver left of its sender's policy.
+    Waived,
     Proved,
 }
 
@@ -76,6 +78,12 @@ impl Content {
     #[must_use]
     pub fn given(self, has_every_receipt: bool) -> Self {
         self.min(Self::of(false, has_every_receipt))
+    }
+
+    /// The same for an item of whose policy this was waived.
+    #[must_use]
+    pub fn under(self, waived: &Waiver) -> Self {
+        if waived.is_empty() { self } else { self.min(Self::Waived) }
     }
 
     pub fn is_proved(self) -> bool {
@@ -106,7 +114,7 @@ impl Context {
 
     /// Whether a round trip of this session that has no receipt may have exposed content.
     pub fn needs_every_receipt(&self) -> bool {
-        self.policy.never_twice || !self.session.keys_wait_for_log()
+        self.policy.never_twice || self.policy.asks_nothing() || !self.session.keys_wait_for_log()
     }
 }
 
@@ -127,7 +135,7 @@ impl Attempts {
         self.doubt == Some(Doubt::Unheard)
     }
 
-    /// Of what they carried.
+    /// Of what they carried, under their sessions' policy. See [`Content::under`].
     pub fn content(&self) -> Content {
         Content::of(self.is_exposed, self.doubt.is_none())
     }

@@ -3,7 +3,7 @@
 use crate::receipts::{Day, Limits};
 use crate::snapshot::{CircuitKey, Entry};
 use alibi_base::{Hash, Private, PublicKey};
-use alibi_proof::{Borders, Disc, LEAST_RELAYS, MOST_RELAYS, Policy, Reason, Terms, Timing, released};
+use alibi_proof::{Borders, Disc, LEAST_RELAYS, MOST_RELAYS, Policy, Reason, Terms, Timing, Waiver, released};
 use serde::{Deserialize, Serialize};
 
 /// The longest story label or endpoint name, in bytes.
@@ -62,6 +62,8 @@ pub struct Session {
     pub item: Option<ItemTag>,
     /// That item's, before which no attempt at it is saved. Only a session whose [keys wait](Self::keys_wait_for_log) gives one.
     pub first_day: Option<Day>,
+    /// What its reporter's policy also asks, and its contexts' do not. So its opening shows that before any payload leaves.
+    pub waived: Waiver,
 }
 
 alibi_base::byte_string!(
@@ -129,9 +131,10 @@ impl Context {
         released::Terms::staged(borders, policy, client, &landmarks, self.endpoint.disc).map(Limits::Released)
     }
 
-    /// Whether it is within the limits on size.
+    /// Whether it is within the limits on size, and asks to prove nothing that its session waives.
     pub fn fits(&self) -> bool {
         self.session.story.as_ref().is_none_or(|story| story.len() <= MAX_LABEL_BYTES)
+            && self.session.waived.within(&self.policy).is_empty()
             && self.endpoint_name.len() <= MAX_LABEL_BYTES
             && (LEAST_RELAYS..=MOST_RELAYS).contains(&self.hops.len())
             && alibi_base::codec::encode(self).len() <= MAX_CONTEXT_BYTES
@@ -142,7 +145,7 @@ impl Session {
     /// Starts a session, on the client's one of the shards that are `open` now.
     pub fn start(client: PublicKey, nonce: [u8; 16], open: &[u16], story: Option<String>) -> Self {
         let shard = open.get(Self::slot(&client, open.len())).copied().unwrap_or(0);
-        Self { client, nonce, shard, story, item: None, first_day: None }
+        Self { client, nonce, shard, story, item: None, first_day: None, waived: Waiver::default() }
     }
 
     /// Whether a piece's key leaves only once the log has saved its round trip as Proved. Then no round trip that lacks a

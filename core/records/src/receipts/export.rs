@@ -5,7 +5,7 @@
 
 use crate::snapshot::{Anchors, ProvenAnchor, SignedHead};
 use alibi_base::{Hash, PublicKey, codec};
-use alibi_proof::{Alliance, Country, Disc, Reason, SPEED_M_PER_S, Stage, Timing, Verdict};
+use alibi_proof::{Alliance, Country, Disc, Reason, SPEED_M_PER_S, Stage, Timing, Verdict, Waiver};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -74,6 +74,9 @@ pub struct Receipt {
     pub endpoint: Endpoint,
     pub circuit: Vec<Relay>,
     pub regions: Regions,
+    /// What her policy also asked. The verdict says nothing of that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waived: Option<Waiver>,
     pub snapshot: Snapshot,
     #[serde(deserialize_with = "nullable")]
     pub rtt_us: Option<u32>,
@@ -112,6 +115,8 @@ pub struct Opening {
     /// The keyed hash by which its sender knows the item that it carries.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub item: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waived: Option<Waiver>,
     pub date: String,
     pub evidence: Evidence,
 }
@@ -238,8 +243,8 @@ impl Line {
         let (date, evidence) = (logged.record.day.to_string(), Evidence::new(circuit.context(), logged, None));
         match logged.record.run.body {
             Body::Open { .. } => {
-                let item = session.item.map(|item| item.to_string());
-                Some(Self::Opening(Opening { opens: id, reporter, story, item, date, evidence }.into()))
+                let (item, waived) = (session.item.map(|item| item.to_string()), session.waived.if_any().cloned());
+                Some(Self::Opening(Opening { opens: id, reporter, story, item, waived, date, evidence }.into()))
             }
             Body::Close { count } => {
                 Some(Self::Closing(Closing { closes: id, count, reporter, story, date, evidence }.into()))
@@ -300,6 +305,7 @@ impl Receipt {
                 areas: policy.areas.iter().map(|&area| area.into()).collect(),
                 borders: borders.to_string(),
             },
+            waived: session.waived.if_any().cloned(),
             snapshot: Snapshot {
                 number: claim.snapshot.number,
                 hash: listing.map(|listing| listing.head.head.hash().to_string()).unwrap_or_default(),

@@ -1,8 +1,9 @@
 //! The encodings of what clients sign. Every released value keeps its bytes, and so its hash and its signature.
 
+use alibi_base::planted::{Fault, planted};
 use alibi_base::{Hash, Private, PublicKey};
 use alibi_proof::released::{self, StageTimes};
-use alibi_proof::{Disc, Policy, Reason, Timing, Timings};
+use alibi_proof::{Disc, Policy, Reason, Timing, Timings, Waiver};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -48,16 +49,20 @@ impl Measured {
 
 /// What a session is for. The first two variants have the bytes of an optional story.
 #[derive(Serialize, Deserialize)]
-enum Purpose<S> {
+enum Purpose<S, W> {
     None,
     Story(S),
     Item(ItemTag, Option<S>),
     DatedItem(ItemTag, Day, Option<S>),
+    Waiving(W, Option<ItemTag>, Option<Day>, Option<S>),
 }
 
-impl<'a> Purpose<&'a str> {
+impl<'a> Purpose<&'a str, &'a Waiver> {
     fn of(session: &'a Session) -> Self {
         match (session.item, session.first_day, session.story.as_deref()) {
+            (item, day, story) if !session.waived.is_empty() && !planted(Fault::WaiverUntold) => {
+                Self::Waiving(&session.waived, item, day, story)
+            }
             (Some(item), Some(first_day), story) => Self::DatedItem(item, first_day, story),
             (Some(item), None, story) => Self::Item(item, story),
             (None, _, story) => story.map_or(Self::None, Self::Story),
@@ -65,15 +70,18 @@ impl<'a> Purpose<&'a str> {
     }
 }
 
-impl Purpose<String> {
+impl Purpose<String, Waiver> {
     fn session(self, client: PublicKey, nonce: [u8; 16], shard: u16) -> Session {
         let (item, first_day, story) = match self {
+            Self::Waiving(waived, item, first_day, story) => {
+                return Session { client, nonce, shard, story, item, first_day, waived };
+            }
             Self::None => (None, None, None),
             Self::Story(story) => (None, None, Some(story)),
             Self::Item(item, story) => (Some(item), None, story),
             Self::DatedItem(item, first_day, story) => (Some(item), Some(first_day), story),
         };
-        Session { client, nonce, shard, story, item, first_day }
+        Session { client, nonce, shard, story, item, first_day, waived: Waiver::default() }
     }
 }
 
@@ -85,7 +93,7 @@ impl Serialize for Session {
 
 impl<'de> Deserialize<'de> for Session {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let (client, nonce, shard, purpose): (_, _, _, Purpose<String>) = Deserialize::deserialize(from)?;
+        let (client, nonce, shard, purpose): (_, _, _, Purpose<String, Waiver>) = Deserialize::deserialize(from)?;
         Ok(purpose.session(client, nonce, shard))
     }
 }
@@ -128,7 +136,7 @@ impl<'de> Visitor<'de> for ContextFields {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Context, A::Error> {
-        type Start = (PublicKey, [u8; 16], u32, Purpose<String>, Policy, Hash);
+        type Start = (PublicKey, [u8; 16], u32, Purpose<String, Waiver>, Policy, Hash);
         let short = || A::Error::invalid_length(0, &self);
         let (client, nonce, marked, purpose, policy, borders): Start = fields.next_element()?.ok_or_else(short)?;
         let session = purpose.session(client, nonce, marked as u16);

@@ -84,6 +84,7 @@ impl From<Word> for super::Word {
             last_day,
             given_on,
             policy,
+            waived: Default::default(),
             since,
             attempts,
             circuits,

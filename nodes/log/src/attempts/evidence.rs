@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use alibi_proof::Policy;
+use alibi_proof::{Policy, Waiver};
 use alibi_records::receipts::{Basis, Context, Day, MAX_CONTEXT_BYTES, Times, story_key};
 use alibi_records::word::{KeyStart, Way, Word, Worst};
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,8 @@ const MOST_WAYS: usize = 256;
 pub struct Evidence {
     /// Each story and policy, up to two, however they are spelled. An honest client gives an item one.
     pub terms: Vec<(Option<String>, Policy)>,
+    /// What any of them waived.
+    pub waived: Waiver,
     /// The first and the last.
     pub days: Option<(Day, Day)>,
     pub circuits: Vec<Worst>,
@@ -24,10 +26,13 @@ pub struct Evidence {
 }
 
 impl Evidence {
-    pub const MOST_BYTES: usize = 2 * MAX_CONTEXT_BYTES + 1024 * MOST_WAYS;
+    pub const MOST_BYTES: usize = 3 * MAX_CONTEXT_BYTES + 1024 * MOST_WAYS;
 
     pub fn take(&mut self, context: &Context, stored: &Stored) {
         self.take_terms(&context.session.story, &context.policy);
+        if !context.session.waived.is_empty() {
+            self.waived = self.waived.and(&context.session.waived);
+        }
         let Basis::Stages { timing, link } = context.basis else { return };
         let anchors = context.anchors().map(|anchor| (anchor.key, anchor.disc)).collect();
         let way = Way { bureau: context.endpoint_name.clone(), anchors, borders: context.borders, timing, link };
@@ -47,7 +52,8 @@ impl Evidence {
         !self.circuits.is_empty()
     }
 
-    pub fn add(&mut self, Self { terms, days, circuits, left_out, rests_on }: Self) {
+    pub fn add(&mut self, Self { terms, waived, days, circuits, left_out, rests_on }: Self) {
+        self.waived = self.waived.and(&waived);
         terms.iter().for_each(|(story, policy)| self.take_terms(story, policy));
         self.days = self.days.into_iter().chain(days).reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
         circuits.into_iter().for_each(|worst| self.take_worst(worst));

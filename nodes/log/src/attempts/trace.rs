@@ -136,7 +136,7 @@ impl Trace {
 
     /// Wherever the verdict is in doubt, so is which anchors timed the item.
     pub fn grounds(&self) -> Grounds {
-        let Evidence { rests_on, days, terms, circuits, left_out } = &self.evidence;
+        let Evidence { rests_on, days, terms, circuits, left_out, .. } = &self.evidence;
         let speed = terms.first().map(|(_, policy)| Worst::speed(circuits, *left_out, policy)).unwrap_or_default();
         match days.filter(|_| self.total().doubt.is_none() && rests_on.len() <= Word::MOST_ANCHORS) {
             Some((_, last_day)) => Grounds { anchors: Some(rests_on.clone()), last_day, speed },

@@ -55,7 +55,7 @@ impl Census {
         let mut trace = self.take(client, item, first_day, age).await.ok_or(Unavailable::NoQuorum)?;
         trace.expect(sessions_seen);
         let (attempts, rests_on) = (trace.total(), trace.grounds().anchors);
-        let Evidence { mut terms, days, circuits, left_out, .. } = trace.evidence;
+        let Evidence { mut terms, waived, days, circuits, left_out, .. } = trace.evidence;
         if !terms.iter().all(|(story, _)| scope.matcher().takes_story(story.as_deref())) {
             return Ok(Err(Refusal::NotYours));
         }
@@ -69,6 +69,7 @@ impl Census {
             first_day,
             last_day,
             policy,
+            waived,
             since: trace.since,
             attempts,
             circuits,

@@ -90,6 +90,7 @@ pub(crate) fn context(client: u8, exit: u8) -> Context {
             story,
             item: None,
             first_day: None,
+            waived: Default::default(),
         },
         policy: Policy::new(["RU".parse().unwrap()], client.is_multiple_of(4)),
         borders: Borders::current().hash(),
@@ -307,6 +308,7 @@ async fn an_index_finds_exactly_what_a_scan_does() {
                 story: labels[usize::from(number) % 6].map(String::from),
                 item: None,
                 first_day: None,
+                waived: Default::default(),
             }
         };
         for batch in 0..100 {

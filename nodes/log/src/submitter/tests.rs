@@ -71,7 +71,15 @@ async fn start(client: PublicKey, shards: &[[Node; 3]], full: Option<u16>) -> (N
 fn context(client: PublicKey) -> Context {
     let disc = Disc::new("48.9,2.4".parse().unwrap(), 1000);
     Context {
-        session: Session { client, nonce: [0; 16], shard: 0, story: None, item: None, first_day: None },
+        session: Session {
+            client,
+            nonce: [0; 16],
+            shard: 0,
+            story: None,
+            item: None,
+            first_day: None,
+            waived: Default::default(),
+        },
         policy: Policy::new(["RU".parse().unwrap()], false),
         borders: Borders::current().hash(),
         endpoint_name: "paris".into(),

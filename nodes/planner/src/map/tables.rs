@@ -64,21 +64,21 @@ impl Map {
     }
 
     /// For each place, the least time between two nodes by way of a volunteer there.
-    pub(crate) fn between(
-        &self,
+    pub(crate) fn between<'a>(
+        &'a self,
         ends: [&Node; 2],
-        traffic: Traffic,
+        least_delays: &'a [Ticks],
         outlook: Outlook,
-    ) -> impl Iterator<Item = Ticks> + Clone + use<'_> {
+    ) -> impl Iterator<Item = Ticks> + Clone + use<'a> {
         let [from, to] = ends.map(|end| self.places.row(end.place, outlook));
-        let places = from.iter().zip(to).zip(&self.supply(traffic).least_delays);
+        let places = from.iter().zip(to).zip(least_delays);
         places.map(|((from, &to), &delay)| end_time(from.saturating_add(to), delay))
     }
 
     /// The least of those, for two anchors. Routes are so crooked that it often beats their own link.
     #[inline]
     pub(crate) fn bridged(&self, from: &Node, to: &Node, traffic: Traffic, outlook: Outlook) -> Ticks {
-        let least = || self.between([from, to], traffic, outlook).fold(NEVER, Ticks::min);
+        let least = || self.between([from, to], &self.supply(traffic).least_delays, outlook).fold(NEVER, Ticks::min);
         self.anchors(traffic, outlook).bridged.get_or_insert_with(Some(from.site), to.site, least)
     }
 

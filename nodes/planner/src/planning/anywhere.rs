@@ -15,7 +15,7 @@ use super::{plan, scouting};
 use crate::map::Node;
 
 /// So many may promise a circuit that cannot be drawn, where relays are many and that is rare.
-const MOST_TRIED: usize = 4;
+pub(super) const MOST_TRIED: usize = 4;
 
 /// A plan for the best bureau, or the scouts that could find a better circuit to any. `None` if there is neither.
 pub(super) fn advise<'a>(sure: &Scene<'a>, random: &mut impl Rng) -> Option<Answer> {

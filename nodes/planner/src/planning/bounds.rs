@@ -11,8 +11,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use alibi_base::planted::{Fault, planted};
 use alibi_base::{Hash, InUse};
-use alibi_proof::{AtLeast, Borders, Country, Disc, LegLimits, Margin, Point, Policy, Reason, Regions, Stage};
+use alibi_proof::{AtLeast, Borders, Country, Disc, LegLimits, Margin, Point, Policy, Reason, Regions, Stage, Waiver};
 
 use crate::map::{NEVER, Node, SiteTable, Sites, TICK_US, Ticks};
 
@@ -111,18 +112,19 @@ pub(super) struct Bounds<'a> {
     policy: &'a Policy,
     endpoint: Disc,
     margin: Margin,
+    /// Where no relay or bureau may be.
+    forbidden: Option<Rc<Regions<'static>>>,
+    /// The same but for what is waived.
     once: Option<Rc<Excluded>>,
     /// Of all in the policy that never-twice depends on, if that limits stages.
     twice: Option<Hash>,
     /// The endpoint's country and its allies. No last stage excludes them, so under never-twice the first must.
     bureau_side: OnceCell<Excluded>,
-    /// Whether stages must meet the policy. If not, it only says where no relay may be.
-    limits_stages: bool,
 }
 
 /// Regions that a stage must exclude.
 struct Excluded {
-    regions: Regions<'static>,
+    regions: Rc<Regions<'static>>,
     parts: Vec<Part>,
     areas: Vec<Disc>,
     limits: Arc<SiteTable>,
@@ -137,7 +139,7 @@ enum Part {
 
 impl Excluded {
     fn new(geometry: &Geometry, sites: &Sites, policy: &Policy) -> Result<Self, Reason> {
-        let (regions, areas) = (Borders::current().regions(policy)?, policy.areas.clone());
+        let (regions, areas) = (Borders::current().regions(policy)?.into(), policy.areas.clone());
         let own = (!areas.is_empty()).then(|| Part::Areas(Hash::of("alibi plan areas", &areas)));
         let parts = policy.never.iter().copied().map(Part::Country).chain(own).collect();
         let hash = Hash::of("alibi plan regions", &(&policy.never, &areas, policy.margin_ppm));
@@ -170,20 +172,36 @@ impl Excluded {
 }
 
 impl<'a> Bounds<'a> {
-    pub fn new(geometry: &'a Geometry, sites: &'a Sites, policy: &'a Policy, endpoint: Disc) -> Result<Self, Reason> {
-        let margin = policy.check()?;
-        let once = policy.never_once().then(|| Excluded::new(geometry, sites, policy)).transpose()?.map(Rc::new);
+    pub fn new(
+        geometry: &'a Geometry,
+        sites: &'a Sites,
+        policy: &'a Policy,
+        waived: &Waiver,
+        endpoint: Disc,
+    ) -> Result<Self, Reason> {
+        let (margin, rest) = (policy.check()?, waived.if_any().map(|waived| policy.without(waived)));
+        let rest = rest.as_ref().unwrap_or(policy);
+        let once = rest.never_once().then(|| Excluded::new(geometry, sites, rest)).transpose()?.map(Rc::new);
+        let forbidden = match waived.is_empty() || !policy.never_once() {
+            true => once.as_ref().map(|once| once.regions.clone()),
+            false => Some(Borders::current().regions(policy)?.into()),
+        };
         for alliance in policy.alliances.iter().filter(|_| policy.never_twice) {
             Borders::current().regions(&Policy::new(alliance.members.iter().copied(), false))?;
         }
-        let twice =
-            policy.never_twice.then(|| Hash::of("alibi plan alliances", &(&policy.alliances, policy.margin_ppm)));
+        let twice = rest.never_twice.then(|| Hash::of("alibi plan alliances", &(&policy.alliances, policy.margin_ppm)));
         let bureau_side = OnceCell::new();
-        Ok(Self { geometry, sites, policy, endpoint, margin, once, twice, bureau_side, limits_stages: true })
+        Ok(Self { geometry, sites, policy, endpoint, margin, forbidden, once, twice, bureau_side })
     }
 
     pub fn toward(&self, endpoint: Disc) -> Self {
-        Self { endpoint, once: self.once.clone(), bureau_side: OnceCell::new(), ..*self }
+        Self {
+            endpoint,
+            forbidden: self.forbidden.clone(),
+            once: self.once.clone(),
+            bureau_side: OnceCell::new(),
+            ..*self
+        }
     }
 
     fn bureau_side(&self) -> Option<&Excluded> {
@@ -202,24 +220,28 @@ impl<'a> Bounds<'a> {
         self.twice.map(|_| self.bureau_side.get_or_init(|| work_out().expect("the policy's countries are known")))
     }
 
-    pub fn without_limits(self) -> Self {
-        Self { twice: None, limits_stages: false, ..self }
+    /// Whether all of her policy is waived.
+    pub fn limits_nothing(&self) -> bool {
+        self.once.is_none() && self.twice.is_none()
     }
 
-    fn limiting(&self) -> Option<&Excluded> {
-        self.once.as_deref().filter(|_| self.limits_stages)
-    }
-
-    pub fn forbids(&self, disc: Disc) -> bool {
+    /// Whether it is in a region that is not waived, so that nothing can be proved from there.
+    pub fn rules_out(&self, disc: Disc) -> bool {
         self.once.as_ref().is_some_and(|once| once.regions.touches(disc))
+    }
+
+    /// Whether it is in any of her regions.
+    pub fn forbids(&self, disc: Disc) -> bool {
+        self.forbidden.as_ref().is_some_and(|regions| regions.touches(disc))
     }
 
     /// The same for a relay's claimed place.
     pub fn forbids_relay(&self, relay: &Node) -> bool {
-        self.once.as_ref().is_some_and(|once| match once.areas[..] {
+        match self.policy.areas[..] {
+            _ if planted(Fault::WaivedRelays) => self.rules_out(relay.entry.place().into()),
             [] => self.policy.never.iter().any(|&country| relay.is_in(country)),
-            _ => once.regions.touches(relay.entry.place().into()),
-        })
+            _ => self.forbids(relay.entry.place().into()),
+        }
     }
 
     /// Whether never-twice takes this for one side with the endpoint.
@@ -229,13 +251,13 @@ impl<'a> Bounds<'a> {
 
     /// The never-once limit on the stage from an anchor, or from the client, to the next.
     pub fn stage(&self, from: Option<&Node>, to: &Node) -> i32 {
-        self.limiting().map_or(UNLIMITED, |once| self.excluding(once, from, to))
+        self.once.as_deref().map_or(UNLIMITED, |once| self.excluding(once, from, to))
     }
 
     /// The never-once limit on the stage between two anchors, if it allows this time.
     #[inline]
     pub fn allowing(&self, from: &Node, to: &Node, time: i32) -> Option<i32> {
-        let Some(once) = self.limiting() else { return Some(UNLIMITED) };
+        let Some(once) = self.once.as_deref() else { return Some(UNLIMITED) };
         let limit = once.limits.get(Some(from.site), to.site).map(i32::from);
         limit.or_else(|| self.unless_too_near(from, to, time)).filter(|&limit| time <= limit)
     }

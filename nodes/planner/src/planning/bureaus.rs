@@ -30,10 +30,10 @@ impl Planning {
         her: Whereabouts,
         random: &mut impl Rng,
     ) -> Vec<String> {
-        let Request { goal, pings, jitter_us, ipv6_only, any_bureau, may_scout, echo, .. } = request;
+        let Request { goal, waived, pings, jitter_us, ipv6_only, any_bureau, may_scout, echo, .. } = request;
         let key = Hash::of(
             "alibi plan bureaus",
-            &(her.point, &goal.policy, pings, jitter_us, ipv6_only, any_bureau, may_scout, echo),
+            &(her.point, &goal.policy, waived, pings, jitter_us, ipv6_only, any_bureau, may_scout, echo),
         );
         let key = (key, map.now_s() / REFUSAL_KEPT_S);
         let ranked = self.bureaus.get(&key).unwrap_or_else(|| self.ranked_bureaus(map, request, her, random));

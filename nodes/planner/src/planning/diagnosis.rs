@@ -20,9 +20,9 @@ impl Planning {
     /// Why a search gave no circuit.
     pub(super) fn cause(&self, search: &Search, random: &mut impl Rng) -> Cause {
         let Setting { map, request, her, bounds, supply, .. } = search.scene.setting;
-        if let Some(disc) = her.surely(|disc| bounds.forbids(disc)) {
+        if let Some(disc) = her.surely(|disc| bounds.rules_out(disc)) {
             let cause = if her.basis == Basis::Said { Cause::TownInside } else { Cause::ClientInside };
-            return cause(request.goal.policy.countries_touched(disc));
+            return cause(request.goal.policy.without(&request.waived).countries_touched(disc));
         }
         if her.surely(|disc| bounds.is_beside_bureau(disc)).is_some() {
             return search.scene.setting.if_surveyed(Cause::SameCountry);

@@ -13,7 +13,7 @@ use super::scene::{Predicted, apart};
 use super::score::{Class, Stage};
 use super::setting::Setting;
 use crate::map::{NEVER, Node, Offer, TICK_US, Ticks, at_most};
-use alibi_protocol::advice::{MOST_HOPS, Purpose, RelayId};
+use alibi_protocol::advice::{MOST_HOPS, RelayId};
 
 /// The circuits that one draw begins, and the volunteers that it tries at each hop of one.
 const BEGINNINGS: usize = 8;
@@ -76,8 +76,7 @@ impl Course<'_> {
 impl<'a> Draw<'_, 'a> {
     /// It fails if few circuits fit, and operators or earlier draws rule out those that it tries.
     pub fn from(&self, courses: &[Course<'a>], random: &mut impl Rng) -> Option<Predicted<'a>> {
-        let wander =
-            if self.field.scene.setting.request.purpose == Purpose::SendAnyway { UNPROVED_WANDER } else { WANDER };
+        let wander = if self.field.scene.setting.bounds.limits_nothing() { UNPROVED_WANDER } else { WANDER };
         let longest = courses.iter().map(Course::rtt).min()? + wander;
         let courses = courses.iter().filter(|course| course.rtt() <= longest).choose_multiple(random, BEGINNINGS);
         let (each, mut begun) = (BEGINNINGS.div_ceil(courses.len()), Vec::new());

@@ -102,7 +102,7 @@ impl<'s, 'a> Field<'s, 'a> {
         } else {
             scene.row(first.to.place)
         };
-        after.iter().zip(&scene.setting.supply.least_delays).map(|(&after, &delay)| end_time(after, delay))
+        after.iter().zip(scene.setting.least_delays(1)).map(|(&after, &delay)| end_time(after, delay))
     }
 
     fn before_middles(&self) -> &[Ticks] {

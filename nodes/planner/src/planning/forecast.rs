@@ -4,16 +4,17 @@
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
-use alibi_proof::{Country, Policy};
-use alibi_protocol::advice::{Cause, Chance, Forecast, Goal, MOST_HOPS, Purpose, Request};
+use alibi_proof::{Country, Policy, Waiver};
+use alibi_protocol::advice::{Cause, Chance, Forecast, Goal, MOST_HOPS, Purpose, Request, least_waiver, most_kept};
 use rand::Rng;
 
 use super::Planning;
+use super::anywhere::MOST_TRIED;
 use super::reach::Reached;
 use super::scene::{Predicted, Scene};
-use super::score::{FAIR_SLACK, LEAST_SLACK};
+use super::score::{FAIR_SLACK, LEAST_SLACK, SAFE_SLACK};
 use super::search::Search;
-use super::setting::{First, Setting};
+use super::setting::{First, OwnDelays, Setting};
 use super::whereabouts::Whereabouts;
 use crate::map::{Map, Node, Outlook, TICK_US, Ticks, Traffic};
 
@@ -24,6 +25,7 @@ pub(super) struct Forecaster<'a> {
     request: &'a Request,
     her: Whereabouts,
     first: OnceCell<First>,
+    own_delays: OwnDelays,
 }
 
 /// What a circuit has to spare, in ticks.
@@ -35,7 +37,7 @@ pub(super) struct Spare {
 
 impl<'a> Forecaster<'a> {
     pub fn new(planning: &'a Planning, map: &'a Map, request: &'a Request, her: Whereabouts) -> Self {
-        Self { planning, map, request, her, first: OnceCell::new() }
+        Self { planning, map, request, her, first: OnceCell::new(), own_delays: OwnDelays::default() }
     }
 
     /// One instance of each bureau that is in service, the nearest first.
@@ -53,6 +55,7 @@ impl<'a> Forecaster<'a> {
         let traffic =
             if matches!(self.request.purpose, Purpose::Forecast(_)) { Traffic::Idle } else { Traffic::Present };
         Setting::new(self.planning, traffic, self.map, self.request, self.her, endpoint)
+            .map(|setting| setting.with_delays(self.own_delays.clone()))
     }
 
     fn scene<'s>(&self, setting: &'s Setting<'s>) -> Scene<'s> {
@@ -97,29 +100,60 @@ impl<'a> Forecaster<'a> {
             Err(_) => i64::MAX,
         });
         let is_blocked = chances.iter().all(|chance| chance.spare_us.is_err());
-        Forecast { bureaus: chances, in_the_way: if is_blocked { self.in_the_way(&bureaus) } else { Vec::new() } }
+        let in_the_way = if is_blocked { self.in_the_way(&bureaus) } else { Vec::new() };
+        Forecast { bureaus: chances, in_the_way, waiver: is_blocked.then(|| self.waiver(&bureaus, random)).flatten() }
+    }
+
+    /// The least that she must waive to get a circuit to one of these. She has been refused, so that is more than she has.
+    pub fn waiver(&self, bureaus: &[&'a Node], random: &mut impl Rng) -> Option<Waiver> {
+        // What she has waived would seem to do, were the estimate more hopeful than her refusal was.
+        let (waived, pinged) = (&self.request.waived, &Request { may_scout: false, ..self.request.clone() });
+        let estimates = [(self.request, LEAST_SLACK), (pinged, LEAST_SLACK), (pinged, SAFE_SLACK)];
+        let (request, least) = estimates.into_iter().find(|&(request, least)| {
+            !Forecaster::new(self.planning, self.map, request, self.her).has_circuit(bureaus, least, random)
+        })?;
+        let (first, own_delays) = (OnceCell::new(), OwnDelays::default());
+        least_waiver(&request.goal.policy, waived, |waiver| {
+            let request = &Request { waived: waiver.clone(), ..request.clone() };
+            let trial = Forecaster { request, first: first.clone(), own_delays: own_delays.clone(), ..*self };
+            let works = waiver != waived && trial.has_circuit(bureaus, least, random);
+            trial.first.into_inner().map(|its| first.set(its));
+            works
+        })
+    }
+
+    /// Whether a circuit with this weighed slack can be drawn to any of these.
+    fn has_circuit(&self, bureaus: &[&'a Node], least: i32, random: &mut impl Rng) -> bool {
+        let mut is_drawn = |bureau| {
+            let drawn = self.toward(bureau, |search| spare(search, random));
+            drawn.ok().flatten().is_some_and(|spare| spare.weighed >= least)
+        };
+        if self.map.is_sparse() {
+            return bureaus.iter().copied().any(is_drawn);
+        }
+        let (mut tried, mut is_found) = (0, false);
+        self.promises(bureaus, |bureau, slack| {
+            tried += usize::from(slack >= least);
+            is_found = slack >= least && is_drawn(bureau);
+            is_found || tried >= MOST_TRIED
+        });
+        is_found
     }
 
     /// Some of her countries without which she would reach one of these, and with any one of which she would not.
-    pub fn in_the_way(&self, bureaus: &[&'a Node]) -> Vec<Country> {
+    fn in_the_way(&self, bureaus: &[&'a Node]) -> Vec<Country> {
         let goal = &self.request.goal;
-        let reaches = |never: BTreeSet<Country>| {
-            let policy = Policy { never, ..goal.policy.clone() };
-            let asks_nothing = !policy.never_once() && !policy.never_twice;
+        let reaches = |never: &[Country]| {
+            let policy = Policy { never: never.iter().copied().collect(), ..goal.policy.clone() };
+            let asks_nothing = policy.asks_nothing();
             let request = &Request { goal: Goal { policy, ..goal.clone() }, ..self.request.clone() };
-            asks_nothing || Forecaster { request, first: self.first.clone(), ..*self }.reaches(bureaus)
+            asks_nothing
+                || Forecaster { request, first: self.first.clone(), own_delays: self.own_delays.clone(), ..*self }
+                    .reaches(bureaus)
         };
-        // They are put back by halves, since few of a long list are ever in the way.
-        let (all, mut kept, mut dropped) = (Vec::from_iter(goal.policy.never.iter().copied()), Vec::new(), Vec::new());
-        let mut untried = Vec::from_iter((!all.is_empty() && reaches(BTreeSet::new())).then_some(&all[..]));
-        while let Some(some) = untried.pop() {
-            match some.split_at(some.len() / 2) {
-                _ if reaches(kept.iter().chain(some).copied().collect()) => kept.extend(some),
-                ([], _) => dropped.extend(some),
-                (earlier, later) => untried.extend([later, earlier]),
-            }
-        }
-        dropped
+        let all = Vec::from_iter(goal.policy.never.iter().copied());
+        let kept = if reaches(&[]) { most_kept(&all, reaches) } else { all.clone() };
+        all.into_iter().filter(|country| !kept.contains(country)).collect()
     }
 }
 

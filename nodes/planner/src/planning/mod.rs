@@ -23,7 +23,7 @@ mod siting;
 mod whereabouts;
 
 use alibi_base::{Hash, InUse, Peer};
-use alibi_proof::Reason;
+use alibi_proof::{Reason, Waiver};
 use foldhash::HashSet;
 use parking_lot::Mutex;
 use rand::{CryptoRng, Rng};
@@ -47,8 +47,8 @@ const MOST_ROUTES: usize = 32;
 /// A large network changes too slowly to mend a refusal that load had no part in, so the same request gets it again.
 const KEPT_REFUSALS: usize = 100_000;
 const REFUSAL_KEPT_S: u32 = 15;
-/// Naming other bureaus costs more than the refusal itself. A client who cannot move to one by herself is told of them
-/// only while the planner makes fewer than this many such refusals a second.
+/// Naming other bureaus or a waiver costs more than the refusal itself. A client who would not act on that by herself is
+/// told only while the planner makes fewer than this many such refusals a second.
 const ADVISED_PER_S: u32 = 10;
 
 /// A planner's settings.
@@ -126,13 +126,24 @@ impl Planning {
         if !is_weighed && (advises || elsewhere && request.any_bureau) {
             refusal.bureaus = self.other_bureaus(map, request, her, random);
         }
-        let is_told = advises || elsewhere && refusal.bureaus.is_empty() && self.has_time_to_advise(map.now_s());
-        if is_told && refusal.cause.wants_a_quicker_way() && request.goal.policy.never.len() > 1 {
-            let asked = Vec::from_iter(map.find(&request.goal.endpoint));
-            let in_the_way = Some(Forecaster::new(self, map, request, her).in_the_way(&asked));
-            refusal.in_the_way = in_the_way.filter(|it| it.len() < request.goal.policy.never.len()).unwrap_or_default();
+        let would_waive = request.purpose == Purpose::SendAnyway;
+        let may_help = refusal.cause.rules_out_proof()
+            || refusal.cause == Cause::TooFewRelays && would_waive
+            || matches!(refusal.cause, Cause::EndpointInside(_)) && request.may_redirect;
+        if may_help && (would_waive || advises || is_examined || self.has_time_to_advise(map.now_s())) {
+            refusal.waiver = self.waiver(map, request, her, random);
         }
         Answer::Refused(refusal)
+    }
+
+    /// The least that she must waive, for the bureau that she has asked about or for any that she would go to.
+    fn waiver(&self, map: &Map, request: &Request, her: Whereabouts, random: &mut impl Rng) -> Option<Waiver> {
+        let forecaster = Forecaster::new(self, map, request, her);
+        let bureaus = match request.may_redirect {
+            true => forecaster.bureaus(),
+            false => Vec::from_iter(map.find(&request.goal.endpoint)),
+        };
+        forecaster.waiver(&bureaus, random)
     }
 
     /// Where a client is whom it has just refused.

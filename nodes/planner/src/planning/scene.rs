@@ -54,7 +54,7 @@ impl<'a> Scene<'a> {
 
     /// For each place, the least time between two nodes by way of a volunteer there.
     pub fn between(&self, ends: [&Node; 2]) -> impl Iterator<Item = Ticks> + Clone + use<'a> {
-        self.setting.map.between(ends, self.setting.traffic, self.outlook)
+        self.setting.map.between(ends, self.setting.least_delays(1), self.outlook)
     }
 
     /// The one rule for which circuits are worth offering. Searching and drawing only find them quickly.

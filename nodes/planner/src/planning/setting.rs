@@ -31,12 +31,15 @@ pub(super) struct Setting<'a> {
     pub endpoint: &'a Node,
     pub bounds: Bounds<'a>,
     pub supply: &'a Supply,
-    /// Those that can take a circuit, in order of their ids. One in a forbidden region ends no stage that could prove.
+    /// Those that can take a circuit, in order of their ids. One in a region that is not waived ends no stage that could prove.
     pub landmarks: Rc<[&'a Node]>,
     pub deviations: Deviations,
     her_ways: Rc<OnceCell<Ways>>,
-    least_ipv6_delays: Rc<OnceCell<Vec<Ticks>>>,
+    own_delays: OwnDelays,
 }
+
+/// [`Setting::least_delays`] for the entry and for later hops, if some volunteers are of no use to her.
+pub(super) type OwnDelays = Rc<[OnceCell<Vec<Ticks>>; 2]>;
 
 /// The RTT from the client to each place. Clones share what follows from it, which is the same for every endpoint.
 #[derive(Clone)]
@@ -73,33 +76,28 @@ impl<'a> Setting<'a> {
         her: Whereabouts,
         endpoint: &'a Node,
     ) -> Result<Self, Cause> {
-        let bounds = Bounds::new(&planning.geometry, &map.sites, &request.goal.policy, disc(endpoint))
+        let bounds = Bounds::new(&planning.geometry, &map.sites, &request.goal.policy, &request.waived, disc(endpoint))
             .map_err(Cause::BadPolicy)?;
-        let bounds = if request.purpose == Purpose::SendAnyway { bounds.without_limits() } else { bounds };
         let usable = |node: &&Node| {
-            node.entry.is_steady() && node.is_available(traffic) && !request.shunned.contains(&node.id())
+            node.entry.is_steady()
+                && node.is_available(traffic)
+                && !request.shunned.contains(&node.id())
+                && (request.waived.is_empty() || !bounds.forbids_relay(node))
         };
         let landmarks = map.landmarks().filter(|_| planning.settings.landmarks).filter(usable).collect();
         let deviations = Deviations::new(map.links.spread.deviation_us, request.jitter_us);
-        let (supply, (her_ways, least_ipv6_delays)) = (map.supply(traffic), Default::default());
-        Ok(Self {
-            map,
-            traffic,
-            request,
-            her,
-            endpoint,
-            bounds,
-            supply,
-            landmarks,
-            deviations,
-            her_ways,
-            least_ipv6_delays,
-        })
+        let (supply, (her_ways, own_delays)) = (map.supply(traffic), Default::default());
+        Ok(Self { map, traffic, request, her, endpoint, bounds, supply, landmarks, deviations, her_ways, own_delays })
     }
 
     /// Shares her ways with another setting, in which she is in the same place.
     pub fn with_ways_of(self, other: &Setting) -> Self {
         Self { her_ways: other.her_ways.clone(), ..self }
+    }
+
+    /// Shares these with the settings for other waivers of the same policy.
+    pub fn with_delays(self, own_delays: OwnDelays) -> Self {
+        Self { own_delays, ..self }
     }
 
     /// The same for another endpoint.
@@ -109,7 +107,7 @@ impl<'a> Setting<'a> {
             bounds: self.bounds.toward(disc(endpoint)),
             landmarks: self.landmarks.clone(),
             her_ways: self.her_ways.clone(),
-            least_ipv6_delays: self.least_ipv6_delays.clone(),
+            own_delays: self.own_delays.clone(),
             ..*self
         }
     }
@@ -134,7 +132,7 @@ impl<'a> Setting<'a> {
     }
 
     pub fn is_twice(&self) -> bool {
-        self.request.goal.policy.never_twice && self.request.purpose != Purpose::SendAnyway
+        self.request.goal.policy.never_twice && !self.request.waived.never_twice
     }
 
     /// The classes that could meet the policy. A lone anchor's country is in both the first stage and the last, so
@@ -194,18 +192,26 @@ impl<'a> Setting<'a> {
         self.supply.offers(place).iter().filter(move |offer| self.may_take(hop, offer))
     }
 
+    /// Time alone keeps a search out of a region that must be proved. Nothing but this keeps it out of one that is waived.
+    #[inline]
+    fn passes_some_over(&self, hop: usize) -> bool {
+        hop == 0 && self.request.ipv6_only || !self.request.waived.is_empty()
+    }
+
     #[inline]
     pub fn may_take(&self, hop: usize, offer: &Offer) -> bool {
-        hop > 0 || !self.request.ipv6_only || self.map.node(offer.relay).is_some_and(|node| self.may_enter(node))
+        let is_outside = |node| self.request.waived.is_empty() || !self.bounds.forbids_relay(node);
+        !self.passes_some_over(hop)
+            || self.map.node(offer.relay).is_some_and(|node| (hop > 0 || self.may_enter(node)) && is_outside(node))
     }
 
     /// The least delay among those in each place.
     pub fn least_delays(&self, hop: usize) -> &[Ticks] {
         let (all, least) =
             (&self.supply.least_delays, |place| self.offers(hop, place).next().map_or(NEVER, |it| it.delay));
-        match hop {
-            0 if self.request.ipv6_only => self.least_ipv6_delays.get_or_init(|| (0..all.len()).map(least).collect()),
-            _ => all,
+        match self.passes_some_over(hop) {
+            true => self.own_delays[hop.min(1)].get_or_init(|| (0..all.len()).map(least).collect()),
+            false => all,
         }
     }
 

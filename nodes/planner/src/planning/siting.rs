@@ -87,7 +87,10 @@ fn reporters(lots: u64) -> f32 {
 impl Demand {
     /// Counts a request, if its answer is a refusal that another site might mend.
     pub fn note(&self, planning: &Planning, map: &Map, request: &Request, lot: Lot, answer: &Answer) -> Option<()> {
-        let (Answer::Refused(refusal), Purpose::Send) = (answer, request.purpose) else { return None };
+        let (Answer::Refused(refusal), Purpose::Send | Purpose::SendAnyway) = (answer, request.purpose) else {
+            return None;
+        };
+        request.waived.is_empty().then_some(())?;
         let is_mendable = refusal.cause.wants_a_quicker_way()
             || matches!(refusal.cause, Cause::EndpointInside(_) | Cause::SameCountry);
         (is_mendable && (refusal.bureaus.is_empty() || !request.any_bureau)).then_some(())?;

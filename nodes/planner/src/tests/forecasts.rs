@@ -41,16 +41,30 @@ fn only_the_countries_that_have_to_go_are_said_to_be_in_the_way() {
     let mut network = network();
     for _ in 0..30 {
         let Answer::Refused(refusal) = network.answer(&request) else { panic!("Paris is too near Germany") };
-        assert_eq!((refusal.bureaus, refusal.in_the_way), (vec!["lisbon".into()], vec!["DE".parse().unwrap()]));
+        assert_eq!((refusal.bureaus, refusal.waiver.unwrap().to_string()), (vec!["lisbon".into()], "DE".into()));
     }
 }
 
 #[test]
 fn a_plan_to_send_anyway_needs_no_proof_but_has_no_relay_or_bureau_in_her_countries() {
-    let anyway = |never| Request { purpose: Purpose::SendAnyway, ..Request::new(goal(MADRID, &[never], true)) };
+    let anyway = |never| {
+        let goal = goal(MADRID, &[never], true);
+        Request { waived: alibi_proof::Waiver::of_all(&goal.policy), ..Request::new(goal) }
+    };
     let Answer::Plan(plan) = network().answer(&anyway("ES")) else { panic!("no plan") };
     assert!(plan.relays.iter().all(|relay| relay.place() != point(MADRID)) && !plan.routes.is_empty());
     assert!(matches!(network().answer(&anyway("FR")), Answer::Refused(_)));
+}
+
+#[test]
+fn a_refusal_names_the_least_to_waive_and_the_plan_then_has_no_relay_there() {
+    let goal = goal(MADRID, &["CN", "DE", "ES", "IR"], false);
+    let (mut request, mut network) = (Request { purpose: Purpose::SendAnyway, ..Request::new(goal) }, network());
+    let Answer::Refused(refusal) = network.answer(&request) else { panic!("she is in Spain") };
+    request.waived = refusal.waiver.unwrap();
+    assert_eq!(request.waived.to_string(), "DE, ES");
+    let Answer::Plan(plan) = network.answer(&request) else { panic!("no plan") };
+    assert!(plan.relays.iter().all(|it| request.goal.policy.countries_touched(it.place().into()).is_empty()));
 }
 
 /// After so many reporters in Sydney have each been refused ten times.

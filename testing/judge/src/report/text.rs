@@ -45,6 +45,14 @@ impl Report {
                 format!("{}; worst 10 s {}", percent(self.share_of_offered), percent(self.worst_10s_share)),
             ),
             (
+                "Countries",
+                format!(
+                    "{} of those offered are proved; {} offers only in part",
+                    percent(self.share_of_countries),
+                    self.waived
+                ),
+            ),
+            (
                 "Reply overhead",
                 format!(
                     "p50 {}, p99 {}; with no cell lost, p99 {}",

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use alibi_base::{Identity, Private};
 use alibi_client::{Bureaus, Event, Profile, Refusal};
-use alibi_proof::Timing;
+use alibi_proof::{Timing, Waiver};
 use alibi_protocol::Contacts;
 use alibi_protocol::service::Reply;
 
@@ -23,6 +23,7 @@ impl Scenery {
             address,
             is_virtual: client.is_virtual,
             uploads: client.uploads,
+            anyway: client.anyway,
             endpoint: client.endpoint.map(|endpoint| self.world.endpoints[endpoint].name.clone()),
             policy: client.policy,
             max_unproved: client.max_unproved,
@@ -44,6 +45,8 @@ impl Reporter {
             bureaus: self.endpoint.as_deref().map_or(Bureaus::Any, Bureaus::one),
             contacts,
             policy: self.policy(),
+            anyway: self.anyway.into(),
+            waived: Default::default(),
             max_unproved: self.max_unproved,
             stop_after: None,
             story: None,
@@ -69,8 +72,8 @@ impl Reporter {
 pub(super) fn news(event: Event) -> Option<What> {
     Some(match event {
         Event::Refused { tag, cause } => What::Refused { tag, cause: name(&cause) },
-        Event::Sent { tag, id, relays, instance, snapshot, shard } => {
-            What::Sent { tag, id, relays, instance, snapshot, shard }
+        Event::Sent { tag, id, relays, instance, snapshot, shard, waived } => {
+            What::Sent { tag, id, relays, instance, snapshot, shard, waived: as_policy(&waived) }
         }
         Event::Replied { tag, reply: Reply::Failed(_) } => What::Failed { tag },
         Event::Rest { relays, news } => What::Rest { relays, news },
@@ -85,6 +88,12 @@ pub(super) fn news(event: Event) -> Option<What> {
             return None;
         }
     })
+}
+
+/// The lab's clients have no areas.
+pub fn as_policy(waived: &Waiver) -> alibi_world::Policy {
+    let never = waived.never.iter().map(|country| country.as_str().parse().expect("both know ISO 3166")).collect();
+    alibi_world::Policy { never, never_twice: waived.never_twice }
 }
 
 /// A refusal's kind, without its particulars.

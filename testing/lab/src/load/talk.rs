@@ -42,6 +42,7 @@ pub struct Reporter {
     pub address: Ipv4Addr,
     pub is_virtual: bool,
     pub uploads: bool,
+    pub anyway: bool,
     /// `None` for any bureau.
     pub endpoint: Option<String>,
     pub policy: Policy,
@@ -118,6 +119,7 @@ pub enum What {
         instance: PublicKey,
         snapshot: u64,
         shard: u16,
+        waived: Policy,
     },
     /// `intact` is false if the reply is not the service's, byte for byte.
     Replied {

@@ -103,6 +103,7 @@ fn terms(context: &Context) -> Terms {
         landmarks: context.hops.iter().map(|hop| hop.landmark().map(|anchor| disc(anchor.disc))).collect(),
         endpoint: disc(context.endpoint.disc),
         policy: Policy { never: countries(&policy.never), never_twice: policy.never_twice },
+        waived: crate::load::reporter::as_policy(&context.session.waived),
         alliances: policy.alliances.iter().map(|alliance| countries(&alliance.members)).collect(),
         margin_ppm: policy.margin_ppm,
         speed_m_per_s: SPEED_M_PER_S,

@@ -162,10 +162,14 @@ impl<'a> Recorder<'a> {
                 (trip.reason, trip.refused_us) = (Some(cause), Some(at_us));
                 self.finish(tag)?;
             }
-            What::Sent { tag, id, relays, instance, snapshot, shard } => {
+            What::Sent { tag, id, relays, instance, snapshot, shard, waived } => {
                 let meant_for = self.instances.get(&instance).copied();
-                let mut sent =
-                    Sent { shard: shard.into(), meant_for, ..self.sent(client, trip_id(id), &relays, snapshot, at_us) };
+                let mut sent = Sent {
+                    shard: shard.into(),
+                    meant_for,
+                    waived,
+                    ..self.sent(client, trip_id(id), &relays, snapshot, at_us)
+                };
                 if self.stage.world.clients[client].uploads {
                     let (session, resting) = (sent.id.session, self.resting(client, relays));
                     let told = std::mem::take(&mut resting.told);

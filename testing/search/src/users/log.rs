@@ -46,7 +46,8 @@ impl Bureau {
         let landmark = Hop::of(&Entry { key: PublicKey([2; 32]), kind, ..endpoint.clone() });
         let hops = vec![Hop::Volunteer(PublicKey([1; 32])), landmark, Hop::Volunteer(PublicKey([3; 32]))];
         let (client, nonce) = (identity.public(), Default::default());
-        let session = Session { client, nonce, shard: 0, story: None, item: None, first_day: None };
+        let session =
+            Session { client, nonce, shard: 0, story: None, item: None, first_day: None, waived: Default::default() };
         let policy = Policy::new("RU".parse().ok(), false);
         let reporter = Reporter::new(identity, session, policy, hops, &endpoint).expect("Paris is far from Russia");
         let witnesses = alibi_log::Witnesses::new(&node, &network()).expect("the network has some");

@@ -51,6 +51,7 @@ impl Builder {
             client.per_minute *= load;
             client.endpoint = client.endpoint.filter(|_| !options.any_bureau);
             client.is_virtual |= options.all_virtual;
+            client.anyway |= options.anyway;
             (client.uploads, client.max_unproved) = (options.uploads, client.max_unproved.filter(|_| !options.uploads));
         }
         if options.not_steady {

@@ -43,6 +43,8 @@ pub struct Options {
     pub all_virtual: bool,
     /// Every client uploads, under the default count.
     pub uploads: bool,
+    /// Every client lets countries be waived.
+    pub anyway: bool,
     /// No landmark or endpoint is steady.
     pub not_steady: bool,
 }
@@ -60,6 +62,7 @@ impl Default for Options {
             any_bureau: false,
             all_virtual: false,
             uploads: false,
+            anyway: false,
             not_steady: false,
         }
     }

@@ -1,15 +1,91 @@
-//! Sending with no proof, by her choice.
+//! Waiving what cannot be proved, by her choice.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use alibi_proof::{Reason, Verdict};
-use alibi_protocol::advice::Purpose;
+use alibi_proof::{Policy, Reason, Verdict, Waiver};
+use alibi_records::receipts::ItemTag;
 
 use super::sim::Sim;
+use crate::{Consent, Event, Profile, Refusal};
 
-/// The most of ten round trips that one circuit carried. The rig's circuits are quick enough to prove.
+fn policy(never: &str) -> Policy {
+    Policy::new(never.split_whitespace().map(|code| code.parse().unwrap()), false)
+}
+
+fn waiver(never: &str) -> Waiver {
+    Waiver::of_all(&policy(never))
+}
+
+/// The rig's relays are in Germany, and its circuits are quick enough to prove China, though not Poland.
+fn start(never: &str, needs_waived: Waiver, adjust: impl FnOnce(&mut Profile)) -> Sim {
+    let mut sim = Sim::new(1, |profile| {
+        (profile.policy, profile.anyway) = (policy(never), Consent::Regions);
+        adjust(profile);
+    });
+    sim.bureau.needs_waived = needs_waived;
+    sim
+}
+
+/// What each context that the log has seen asks to prove, and waives.
+fn signed(sim: &Sim) -> BTreeSet<[String; 2]> {
+    let contexts = sim.bureau.contexts.values();
+    contexts.map(|it| [Waiver::of_all(&it.policy).to_string(), it.session.waived.to_string()]).collect()
+}
+
+#[test]
+fn she_waives_what_the_planner_names_and_proves_the_rest() {
+    let mut sim = start("AU CN GB", waiver("GB"), |_| {});
+    assert!(sim.try_one().is_proved());
+    assert_eq!(signed(&sim), [["AU, CN", "GB"].map(String::from)].into());
+    assert!(sim.events.iter().any(|(_, it)| matches!(it, Event::Sent { waived, .. } if *waived == waiver("GB"))));
+}
+
+#[test]
+fn nothing_is_waived_without_her_consent_or_behind_an_items_tag_and_never_twice_needs_its_own() {
+    let twice = Waiver { never_twice: true, ..Waiver::default() };
+    let cases: [(Waiver, fn(&mut Profile)); 3] = [
+        (waiver("GB"), |profile| profile.anyway = Consent::None),
+        (waiver("GB"), |profile| profile.item = Some(ItemTag([1; 16]))),
+        (twice, |profile| profile.policy.never_twice = true),
+    ];
+    for (needed, adjust) in cases {
+        let mut sim = start("CN GB", needed.clone(), adjust);
+        assert!(sim.try_one().sent.is_none() && sim.payload_cells.is_empty());
+        let names_it = |cause: &Refusal| matches!(cause, Refusal::Plan(it) if it.waiver.as_ref() == Some(&needed));
+        assert!(sim.events.iter().any(|(_, it)| matches!(it, Event::Refused { cause, .. } if names_it(cause))));
+    }
+}
+
+#[test]
+fn her_probes_say_what_to_waive_if_the_planner_is_too_hopeful() {
+    let mut sim = start("CN PL", Waiver::default(), |_| {});
+    assert!(sim.try_one().is_proved());
+    assert!(signed(&sim).contains(&["CN", "PL"].map(String::from)));
+}
+
+#[test]
+fn no_payload_passes_a_relay_in_a_waived_country_whatever_the_planner_says() {
+    let mut sim = start("CN DE", waiver("DE"), |_| {});
+    assert!(sim.try_one().sent.is_none() && sim.payload_cells.is_empty());
+}
+
+#[test]
+fn a_waiver_that_grows_begins_another_session_and_a_new_policy_starts_from_none() {
+    let mut sim = start("CN GB", Waiver::default(), |profile| profile.policy = policy("CN"));
+    let mut sessions = vec![sim.try_one()];
+    for (never, needed) in [("CN GB", "GB"), ("AU CN", "")] {
+        sim.bureau.needs_waived = waiver(needed);
+        sim.core.set_policy(policy(never), sim.now, &mut sim.shared);
+        sessions.push(sim.try_one());
+    }
+    assert!(sessions.iter().all(|trip| trip.is_proved()));
+    assert_eq!(signed(&sim), [["CN", ""], ["CN", "GB"], ["AU, CN", ""]].map(|it| it.map(String::from)).into());
+    assert_eq!(Vec::from_iter(sim.bureau.counts.values().copied()), [1, 1]);
+}
+
+/// The most of ten round trips that one circuit carried, with nothing left to prove.
 fn most_on_a_circuit(max_unproved: Option<u32>) -> u32 {
-    let mut sim = Sim::new(1, |profile| (profile.purpose, profile.max_unproved) = (Purpose::SendAnyway, max_unproved));
+    let mut sim = start("CN", waiver("CN"), |profile| profile.max_unproved = max_unproved);
     let mut counts = BTreeMap::<_, u32>::new();
     for trip in (0..10).map(|_| sim.try_one()).filter(|trip| trip.sent.is_some()) {
         assert!(trip.replied.is_some() && trip.verdict() == Some(Verdict::Unproved(Reason::SentAnyway)), "{trip:?}");

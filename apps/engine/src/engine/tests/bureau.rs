@@ -8,7 +8,7 @@ use alibi_onion::client::Trip;
 use alibi_onion::endpoint::{Decision, Event, Handle};
 use alibi_onion::{Endpoint, Incoming};
 use alibi_proof::{Borders, Reason, Verdict};
-use alibi_protocol::advice::{Answer, Feedback, Plan, Route};
+use alibi_protocol::advice::{self, Answer, Feedback, Plan, Route};
 use alibi_protocol::service::{Exchange, Failure, Reply, Request, ServiceList, Slice, Step, Token, Welcome};
 use alibi_protocol::{Claims, Contacts, Down, Lease, LeaseRequest, Moment, Up, Vouched, VouchedContacts};
 use alibi_records::merkle;
@@ -29,6 +29,8 @@ pub struct Bureau {
     pub named: Option<Vec<Entry>>,
     /// What it answers in place of every plan.
     pub instead: Option<Answer>,
+    /// It refuses a request that waives less than this, and names that.
+    pub needs_waived: alibi_proof::Waiver,
     pub routes: Vec<Vec<u8>>,
     /// What plans predict.
     pub rtt_us: u32,
@@ -148,6 +150,11 @@ impl Bureau {
         let (answer, delay, within_ms) = match message {
             Up::Lease(request) => (self.lease(circuit, &request, now), self.lease_delay, request.answer_within_ms),
             Up::Plan { .. } if self.loses_plans && *self.first_asker.get_or_insert(circuit) == circuit => return,
+            Up::Plan { nonce, request } if request.waived.and(&self.needs_waived) != request.waived => {
+                let refusal =
+                    advice::Refusal { waiver: Some(self.needs_waived.clone()), ..advice::Cause::NoWayAround.into() };
+                (Down::Plan { nonce, answer: Answer::Refused(refusal) }, Duration::ZERO, 0)
+            }
             Up::Plan { nonce, .. } => (Down::Plan { nonce, answer: self.plan() }, Duration::ZERO, 0),
             Up::Claims(Claims { run, .. }) if self.is_saving(circuit, run.id(), now) => {
                 (Down::StillSaving(run.id()), Duration::ZERO, 0)

@@ -197,6 +197,8 @@ impl Sim {
             story: None,
             item: None,
             first_day: Default::default(),
+            anyway: Default::default(),
+            waived: Default::default(),
             purpose: Default::default(),
             local_ip: Some(address(CLIENT).ip().into()),
         };

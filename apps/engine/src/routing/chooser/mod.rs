@@ -50,6 +50,8 @@ const LASTING_REFUSAL: Duration = Duration::from_secs(600);
 const SLOW_SPELL: Duration = Duration::from_secs(90);
 /// One who has proved knows that there is a way. So many of her refusals stand no longer than the second.
 const DOUBTED_REFUSALS: u8 = 20;
+/// After so many in a row, which take some ten seconds, she would still waive what they say.
+const BELIEVED_REFUSALS: u32 = 3;
 const LONGEST_DOUBTED_REFUSAL: Duration = Duration::from_secs(15);
 const LONGEST_AFTER_A_QUEUE: Duration = Duration::from_secs(3);
 /// No change of load makes up this much.
@@ -170,6 +172,17 @@ impl Chooser {
 
     pub fn is_refusing(&self) -> bool {
         matches!(self.pending, Some(Step::Refuse { .. }))
+    }
+
+    /// One who has proved knows that there is a way, and that an overload misleads the planners for a while.
+    pub fn believes_refusals(&self) -> bool {
+        self.doubts == 0 || self.refusals >= BELIEVED_REFUSALS
+    }
+
+    /// Takes word that circuits now have less to prove. Her pings and guards stay, and no earlier failure holds her back.
+    pub fn ask_for_less(&mut self) {
+        (self.pending, self.memory.plan, self.trouble, self.tried) = Default::default();
+        (self.tries_left, self.scouting_rounds, self.refusals, self.budget) = Default::default();
     }
 
     /// It changes after [`Self::answered`] and [`Self::accepted`].
@@ -443,6 +456,7 @@ impl Chooser {
         let relays = silent.chain(self.avoided.iter().rev().map(|&(relay, ..)| relay)).take(Request::MOST_SHUNNED);
         Request {
             goal: self.goal.clone(),
+            waived: Default::default(),
             guards: self.memory.guards.ids(),
             sample: if may_scout { self.memory.sample.ids() } else { Vec::new() },
             shunned: relays.chain(self.stopped.reoffered.iter().copied()).collect(),

@@ -1,0 +1,77 @@
+//! Waiving what cannot be proved, by her consent.
+//!
+//! A planner's refusal says what that is. If its circuits turn out too slow, her probes' times do. The waiver then only grows,
+//! until she plans afresh: after a rest, a move or a change of policy. A session has one waiver, so each begins another.
+
+use alibi_proof::{Borders, Disc, Terms, Timings, Waiver};
+use alibi_protocol::advice::{Refusal, least_waiver};
+
+use super::state::Core;
+use crate::Consent;
+use crate::routing::circuit::Proving;
+use crate::turn::Turn;
+
+#[derive(Default)]
+pub struct Waiving {
+    /// What circuits are planned and built under.
+    pub waived: Waiver,
+    /// The anchors and times of the latest probe that was late, since a circuit last passed.
+    late: Option<Box<(Vec<Disc>, Timings)>>,
+}
+
+impl Waiving {
+    /// Takes a circuit that has failed its probes, or `None` once one has passed.
+    pub fn probed(&mut self, late: Option<&Proving>) {
+        let anchors = |it: &Proving| Vec::from_iter(it.course.context().context().anchors().map(|anchor| anchor.disc));
+        self.late = late.and_then(|it| Some(Box::new((anchors(it), it.last?))));
+    }
+}
+
+impl Core {
+    /// Goes back to what she began with. Plans that were made under more would not prove.
+    pub(super) fn waive_afresh(&mut self) {
+        let waived = self.profile.waived.within(&self.profile.policy);
+        if std::mem::replace(&mut self.waiving, Waiving { waived, late: None }).waived != self.waiving.waived {
+            self.progress.memories.forget_plans();
+        }
+    }
+
+    /// Takes a refusal that leaves her with no circuit. Returns it, with any waiver that would help, unless she now waives that.
+    pub(super) fn unless_waived(&mut self, mut refusal: Refusal, turn: &mut Turn) -> Option<Refusal> {
+        if self.profile.anyway == Consent::None {
+            return Some(refusal);
+        }
+        if !refusal.cause.is_lasting() && !self.progress.chooser.as_ref()?.believes_refusals() {
+            return Some(Refusal { waiver: None, ..refusal });
+        }
+        if refusal.waiver.is_none() && refusal.cause.wants_a_quicker_way() {
+            refusal.waiver = self.waiver_by_probe();
+        }
+        let grown = self.profile.waiver_after(&self.waiving.waived, &refusal).filter(|_| self.profile.item.is_none());
+        let Some(waived) = grown else { return Some(refusal) };
+        self.waiving = Waiving { waived, late: None };
+        self.leave_all(turn);
+        self.prospects.forget_refusals();
+        self.progress.chooser().into_iter().for_each(|chooser| chooser.ask_for_less());
+        None
+    }
+
+    /// The least under which the late probe would have been in time.
+    fn waiver_by_probe(&mut self) -> Option<Waiver> {
+        let ((anchors, timings), policy) = (*self.waiving.late.take()?, &self.profile.policy);
+        least_waiver(policy, &self.waiving.waived, |waiver| {
+            let rest = policy.without(waiver);
+            let is_in_time = |terms: Terms| terms.too_slow(&timings).is_none();
+            rest.asks_nothing() || Terms::new(Borders::current(), &rest, &anchors).is_ok_and(is_in_time)
+        })
+    }
+
+    /// Call it before a circuit is built. No payload can leave on one of the session that this ends.
+    pub(super) fn mind_waiver(&mut self, turn: &mut Turn) {
+        if self.session.as_ref().is_some_and(|session| session.record().waived != self.waiving.waived) {
+            self.close_session(turn);
+            self.session = None;
+            self.counts.new_session();
+        }
+    }
+}
