@@ -323,7 +323,7 @@ impl Client {
     }
 
     pub(crate) fn cells(&self, endpoints: &[Endpoint]) -> Cells {
-        let values: [&dyn ToString; 21] = [
+        let values: [&dyn ToString; 22] = [
             &self.name,
             &self.place.lat,
             &self.place.lon,

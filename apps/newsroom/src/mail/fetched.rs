@@ -11,6 +11,7 @@ use alibi_parcel::make_folder;
 use alibi_proof::Policy;
 use alibi_protocol::mail::ItemId;
 use alibi_records::Disowned;
+use alibi_records::item::Past;
 use alibi_records::receipts::{Day, ItemTag};
 use alibi_records::word::{Fall, Grounds};
 use anyhow::Context;
@@ -58,7 +59,7 @@ struct Noted {
     #[serde(default)]
     anyway: bool,
     #[serde(default)]
-    past: alibi_records::item::Past,
+    past: Past,
     /// `None` until the log has said, which it has unless it was down, or an earlier release sent the item.
     grounds: Option<Grounds>,
 }
@@ -75,7 +76,13 @@ impl Note {
     fn read(&self) -> Option<Noted> {
         match self.had_fallen {
             None => read(&self.path).ok(),
-            Some(_) => Some(Noted { policy: read(&self.path).ok()?, first_day: Day(0), grounds: None }),
+            Some(_) => Some(Noted {
+                policy: read(&self.path).ok()?,
+                first_day: Day(0),
+                anyway: false,
+                past: Past::Nothing,
+                grounds: None,
+            }),
         }
     }
 }

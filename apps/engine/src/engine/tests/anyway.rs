@@ -43,7 +43,8 @@ fn she_waives_what_the_planner_names_and_proves_the_rest() {
 #[test]
 fn nothing_is_waived_without_her_consent_or_behind_an_items_tag_and_never_twice_needs_its_own() {
     let twice = Waiver { never_twice: true, ..Waiver::default() };
-    let cases: [(Waiver, fn(&mut Profile)); 3] = [
+    type Adjust = fn(&mut Profile);
+    let cases: [(Waiver, Adjust); 3] = [
         (waiver("GB"), |profile| profile.anyway = Consent::None),
         (waiver("GB"), |profile| profile.item = Some(ItemTag([1; 16]))),
         (twice, |profile| profile.policy.never_twice = true),

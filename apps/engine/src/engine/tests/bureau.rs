@@ -153,7 +153,7 @@ impl Bureau {
             Up::Plan { nonce, request } if request.waived.and(&self.needs_waived) != request.waived => {
                 let refusal =
                     advice::Refusal { waiver: Some(self.needs_waived.clone()), ..advice::Cause::NoWayAround.into() };
-                (Down::Plan { nonce, answer: Answer::Refused(refusal) }, Duration::ZERO, 0)
+                (Down::Plan { nonce, answer: Some(Vouched::Refused(refusal).into()) }, Duration::ZERO, 0)
             }
             Up::Plan { nonce, .. } => (Down::Plan { nonce, answer: self.plan() }, Duration::ZERO, 0),
             Up::Claims(Claims { run, .. }) if self.is_saving(circuit, run.id(), now) => {
