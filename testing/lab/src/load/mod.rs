@@ -2,7 +2,7 @@
 
 pub mod arrivals;
 pub mod crew;
-mod reporter;
+pub(crate) mod reporter;
 pub mod talk;
 pub mod uploads;
 
