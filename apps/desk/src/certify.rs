@@ -188,6 +188,7 @@ mod tests {
             since: Day(1),
             attempts,
             circuits: Vec::new(),
+            waived: Default::default(),
             left_out: 0,
             rests_on: None,
         }

@@ -63,7 +63,7 @@ fn an_item_that_a_release_delivered_damaged_is_not_called_stored_but_one_that_wa
     let mut entry: toml::Table = alibi_base::files::read_toml(&path).unwrap();
     let item = Some(entry["tag"].clone().try_into().unwrap());
     let profile = Profile { item, ..ana.profile(Default::default(), Some(STORY.into())).unwrap() };
-    let upload = Upload::of_item(parcel, &ana, &profile, false).unwrap();
+    let upload = Upload::of_item(parcel, &ana, &profile, false, Default::default()).unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let line = Line::new(Client::start(&ana, profile).unwrap());
         upload.send(&line, |_| {}).await.unwrap();

@@ -78,7 +78,9 @@ pub(crate) fn answer(
         Up::Redeem(_) => Some(Answer::Now(Down::Redeemed { accepted: false }, Duration::ZERO)),
         _ if caller.admission.is_none() => None,
         Up::Lease(request) => lease(endpoint, circuit_key, directory, caller, request, now),
-        Up::Plan { nonce, request } => later(caller, 0, Question::Plan { client: caller.key, nonce, request: request.into() }),
+        Up::Plan { nonce, request } => {
+            later(caller, 0, Question::Plan { client: caller.key, nonce, request: request.into() })
+        }
         Up::Feedback(feedback) => Some(Answer::PassOn(Report::new(&caller.key, feedback))),
         Up::TryLog => later(caller, 0, Question::TryLog(caller.key)),
         Up::Inquiry { item, running } => later(caller, 0, Question::Inquiry { client: caller.key, item, running }),

@@ -273,7 +273,7 @@ fn released(
     json["certificate"] = 1.into();
     json["log"]["signature"] =
         serde_json::json!(key(1).sign("alibi word on an item 1", &alibi_base::codec::encode(&signed)));
-    json["log"]["word"].as_object_mut().unwrap().retain(|field, _| field != "since");
+    json["log"]["word"].as_object_mut().unwrap().retain(|field, _| field != "since" && field != "waived");
     json["log"]["word"]["content_proved"] = content_proved.into();
     json["log"]["word"]["attempts"] = serde_json::json!({
         "sessions": 1, "unclosed": unclosed, "lost": 0, "proved": proved, "unproved": 4, "missing": missing,
