@@ -34,7 +34,7 @@ fn she_is_told_beforehand_and_may_send_anyway_and_the_operator_learns_nothing_of
     let (told, code) =
         until(&network, &[&send[..], &["--anyway"]].concat(), |told| told["saved"] == true && told["reply"] == "hello");
     assert_eq!((code, &told["waived"]), (1, &json!({ "never": [], "areas": false, "never_twice": true })));
-    let all = ["send", "--home", "ana", "--service", "echo", "--never", "BE", "--anyway", "hello"];
+    let all = [&send[..], &["--new-policy", "--anyway"]].concat();
     let (told, code) = until(&network, &all, |told| told["saved"] == true && told["reply"] == "hello");
     assert_eq!((code, &told["verdict"], &told["reason"]), (1, &json!("unproved"), &json!("sent_anyway")));
     network.run(&send).fails(1, "nothing was sent");

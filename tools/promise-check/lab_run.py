@@ -43,6 +43,8 @@ class Trip(NamedTuple):
     never_twice: bool
     piece: bool
     rests: Json
+    waived: frozenset[str]
+    is_all_waived: bool
 
     def is_spoiled_piece(self, limit: int | None) -> bool:
         """Whether its key was destroyed on her own verdict, under a policy and a count that let it only rest its circuit."""
@@ -53,6 +55,11 @@ class Trip(NamedTuple):
 class Logged(NamedTuple):
     shard: str
     snapshot: int
+    waived: frozenset[str]
+
+
+def waived_in(line: Json) -> frozenset[str]:
+    return frozenset(line["waived"]["never"] if "waived" in line else [])
 
 
 def read_table(path: Path) -> list[dict[str, str]]:
@@ -77,6 +84,9 @@ def read_history(runs: list[Path], verdicts: dict[str, str], findings: Findings)
         line["circuit"] = (line["session"], *line["relays"])
         line.setdefault("piece", False)
         line.setdefault("rests", {"began_us": [], "probes": []})
+        line["waived"] = waived_in(line)
+        line["is_all_waived"] = not line["never"] and not line["never_twice"]
+        findings.require(not line["is_all_waived"] or outcome != "proved", "P2: with nothing left, no proof", key)
         trips.append(Trip(*(line[field] for field in Trip._fields)))
     ids = {trip.id for trip in trips}
     findings.require(len(ids) == len(trips), "no two round trips share an id", len(trips) - len(ids))
@@ -106,7 +116,7 @@ def stops_of(session: list[Trip], limit: int | None) -> dict[tuple[str, ...], in
     """When each circuit passed its count. At one moment, a reply comes before an Unproved verdict."""
     may_fade = limit is None and not any(trip.never_twice for trip in session)
     ends = [(trip.judged_us, True, trip) for trip in session if trip.judged_us is not None]
-    ends = [end for end in ends if not end[2].is_spoiled_piece(limit)]
+    ends = [end for end in ends if not end[2].is_spoiled_piece(limit) and (limit is not None or not end[2].is_all_waived)]
     ends += [(trip.replied_us, False, trip) for trip in session if trip.judged_us is None and trip.replied_us]
     counts, largest = defaultdict[tuple[str, ...], Fraction](Fraction), defaultdict[tuple[str, ...], int](int)
     stops: dict[tuple[str, ...], int] = {}
@@ -170,8 +180,18 @@ def check_stops(trips: list[Trip], limits: dict[str, int], findings: Findings) -
             stopped_in_time = trip.last_payload_us <= stops.get(trip.circuit, trip.last_payload_us)
             findings.require(stopped_in_time, "P6: payload stops once the count is passed", trip.id)
         if session[0].client not in limits and not any(trip.never_twice for trip in session):
-            for relays in {frozenset(trip.circuit) for trip in session if trip.piece}:
+            for relays in {frozenset(trip.circuit) for trip in session if trip.piece and not trip.is_all_waived}:
                 check_rests([trip for trip in session if frozenset(trip.circuit) == relays], findings)
+
+
+def check_waivers(trips: list[Trip], proved: dict[str, Logged], consenting: set[str], findings: Findings) -> None:
+    of_session: dict[str, frozenset[str]] = {}
+    for trip in trips:
+        findings.require(not trip.waived or trip.client in consenting, "nothing is waived without her consent", trip.id)
+        is_same = of_session.setdefault(trip.circuit[0], trip.waived) == trip.waived
+        findings.require(is_same, "a session has one waiver", trip.id)
+        if trip.id in proved:
+            findings.require(proved[trip.id].waived == trip.waived, "P2: it names what she waived", trip.id)
 
 
 def print_pauses(trips: list[Trip], proved: dict[str, Logged], events: list[dict[str, str]]) -> None:
@@ -212,7 +232,7 @@ def main() -> int:
     def receipts() -> Iterator[Json]:
         for receipt in itertools.chain.from_iterable(read_lines(run / "receipts.jsonl") for run in options.runs):
             if receipt["verdict"] == "proved":
-                proved[receipt["id"]] = Logged(shard_of(receipt), receipt["snapshot"]["number"])
+                proved[receipt["id"]] = Logged(shard_of(receipt), receipt["snapshot"]["number"], waived_in(receipt))
             yield receipt
 
     trips = read_history(options.runs, check_receipts(receipts(), findings), findings)
@@ -220,6 +240,7 @@ def main() -> int:
     check_snapshots(trips, proved, findings)
     clients = read_table(options.world / "clients.csv")
     check_stops(trips, {row["name"]: int(row["max_unproved"]) for row in clients if row.get("max_unproved")}, findings)
+    check_waivers(trips, proved, {row["name"] for row in clients if row.get("anyway") == "true"}, findings)
     print_pauses(trips, proved, read_table(options.world / "events.csv"))
     print_silences(trips, proved)
     return findings.conclude()

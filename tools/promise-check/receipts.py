@@ -51,6 +51,11 @@ def check_receipts(receipts: Iterable[Json], findings: Findings) -> dict[str, st
         if leaves.get(position) != leaf:
             findings.require(position not in leaves and is_included(leaf, evidence), "P3: it is in the tree", key)
             leaves[position] = leaf
+        if waived := receipt.get("waived"):
+            findings.counts["receipts with a waiver"] += 1
+            named = receipt["regions"]
+            overlaps = set(waived["never"]) & set(named["never"]) or waived["never_twice"] and named["never_twice"]
+            findings.require(not overlaps, "P2: it names nothing that is waived", key)
         if receipt["verdict"] != "proved":
             findings.require(receipt["reason"], "an Unproved receipt gives its reason", key)
             continue

@@ -49,9 +49,14 @@ impl Newsroom {
     }
 
     fn with_services(more: &str) -> Self {
+        Self::at(common::PLACE, more)
+    }
+
+    fn at(place: &'static str, more: &str) -> Self {
         let inbox = format!("{}:7800", own_ip());
-        let mut room =
-            Self { network: Network::with_services(&format!("services.inbox.address = {inbox:?}\n{more}")), inbox };
+        let mut network = Network::empty(own_ip(), common::THIS_BUILD.into());
+        network.place = place;
+        let mut room = Self { network: network.found(&format!("services.inbox.address = {inbox:?}\n{more}")), inbox };
         fs::write(room.path("stores.toml"), "folders = ['site/b', 'site/c']").unwrap();
         room.start_inbox();
         room.network.join("ana");

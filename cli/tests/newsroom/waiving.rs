@@ -7,9 +7,12 @@ use serde_json::json;
 use super::common::FAR;
 use super::{Newsroom, STORY, ids, noise};
 
+/// An anchor's disc there ends 2 km short of Belgium's region, which is less than a proof allows for her travel.
+const BESIDE_BELGIUM: &str = "50.0,2.9";
+
 #[test]
 fn an_item_waits_for_her_consent_and_then_proves_the_rest_and_all_that_shows_it_says_so() {
-    let room = Newsroom::start();
+    let room = Newsroom::at(BESIDE_BELGIUM, "");
     let waived = json!({ "never": ["BE"], "areas": false, "never_twice": false });
     room.run(&format!("settings --home ana --never BE,{FAR}")).ok();
     fs::write(room.path("photo"), noise(1, 50_000)).unwrap();
@@ -39,7 +42,7 @@ fn an_item_waits_for_her_consent_and_then_proves_the_rest_and_all_that_shows_it_
 
 #[test]
 fn with_nothing_left_to_prove_an_item_and_a_file_still_arrive_and_count_as_exposed() {
-    let room = Newsroom::start();
+    let room = Newsroom::at(BESIDE_BELGIUM, "");
     let bytes = noise(2, 300_000);
     fs::write(room.path("photo"), &bytes).unwrap();
     let post = format!("post --home ana --story {STORY} --never BE --anyway --accept-proved-content photo");
