@@ -122,14 +122,14 @@ fn she_finds_her_way_back_when_the_hosts_that_she_knew_have_moved() {
     }
     let reporter = Reporter::open(Home::new(network.path("ana"))).unwrap();
     eventually("the landmark names the new addresses", || {
-        let told = alibi_client::find_hosts(&invited, None, &reporter.network.snapshot_keys).unwrap();
+        let told = alibi_client::find_hosts(&invited, None, &(&reporter.network).into()).unwrap();
         told.volunteers.iter().all(|(it, _)| it.address.port() >= 7600).then_some(()).ok_or(told)
     });
     let policy = alibi_proof::Policy::new(["FR".parse().unwrap()], false);
     let never_there = alibi_client::Hiding { policy, yields: false };
-    let hidden = alibi_client::find_hosts(&invited, Some(&never_there), &reporter.network.snapshot_keys);
+    let hidden = alibi_client::find_hosts(&invited, Some(&never_there), &(&reporter.network).into());
     assert!(hidden.unwrap_err().to_string().contains("a region that you forbid"));
-    let unsigned = alibi_client::find_hosts(&invited, None, &[]).unwrap_err();
+    let unsigned = alibi_client::find_hosts(&invited, None, &Default::default()).unwrap_err();
     assert_eq!(unsigned.downcast_ref(), Some(&alibi_client::Refusal::UnknownSigner));
     let ledgers =
         || fs::read_dir(network.path("ana/data")).unwrap().map(|it| it.unwrap().path()).filter(|it| it.is_file());

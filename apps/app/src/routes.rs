@@ -84,8 +84,7 @@ async fn join(door: State, Json(asked): Json<Joining>) -> Answer<()> {
     blocking(move || {
         let mut invitation: Invitation = asked.invitation.parse()?;
         if asked.via_landmark {
-            invitation.contacts =
-                alibi_client::find_hosts(&invitation.contacts, None, &invitation.network.snapshot_keys)?;
+            invitation.contacts = alibi_client::find_hosts(&invitation.contacts, None, &(&invitation.network).into())?;
         }
         let key = door.office().ok().map(|office| office.reporter()).transpose()?.map(|reporter| reporter.identity);
         alibi_client::join_with(door.home.clone(), key, &invitation, |saved| Ok(saved.clone()), |_| Ok(()))?;

@@ -56,7 +56,9 @@ pub enum Refusal {
     NoLease,
     #[error("the directory offers snapshot {offered}, older than snapshot {used}, already used; tell the operator")]
     Rewound { used: u64, offered: u64 },
-    #[error("the directory signs with a key that your network.toml lacks; ask the operator for the current file")]
+    #[error(
+        "the directory signs with a key that your network.toml lacks or has retired; ask the operator for the current file"
+    )]
     UnknownSigner,
     #[error("the client cannot write to its home folder; free some disk space, or make the folder writable")]
     Storage,

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use alibi_base::{Peer, PublicKey, Stamp, codec};
+use alibi_base::{Peer, Stamp, codec};
 use alibi_onion::LinkId;
 use alibi_prover::Heads;
+use alibi_records::DirectoryKeys;
 use alibi_records::receipts::Link;
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -56,7 +57,7 @@ pub struct DriverState {
 }
 
 impl DriverState {
-    pub fn new(snapshot_keys: Vec<PublicKey>, mut random: StdRng) -> Self {
+    pub fn new(keys: impl Into<DirectoryKeys>, mut random: StdRng) -> Self {
         Self {
             sender: random.random(),
             offers: 0,
@@ -65,8 +66,12 @@ impl DriverState {
             wirings: Vec::new(),
             has_tcp: false,
             store_failing: false,
-            heads: Heads::new(snapshot_keys),
+            heads: Heads::new(keys.into()),
         }
+    }
+
+    pub fn keys(&self) -> &DirectoryKeys {
+        self.heads.keys()
     }
 }
 

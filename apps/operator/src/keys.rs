@@ -15,7 +15,7 @@ use alibi_base::{BadInput, Hash, Identity, Peer, PublicKey, files};
 use alibi_directory::{Legacy, ListedKeys, Order, View, key_changes};
 use alibi_records::Network;
 use alibi_records::receipts::Day;
-use alibi_records::succession::NewLogKey;
+use alibi_records::succession::NewKeys;
 use alibi_records::witness::GroupName;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -26,8 +26,6 @@ use crate::{Folder, Session};
 
 /// Is there from the start of a change until its command ends.
 const CHANGING: &str = "changing-keys.toml";
-/// Is there from a restore that had to put earlier keys back to use until the next change.
-const PUT_BACK: &str = "keys/put-back";
 /// The keys that the nodes had at the last change, one on each line. Older copies of the folder have their secrets.
 const EARLIER_NODES: &str = "keys/earlier-nodes";
 /// A new network's keys, and their spares.
@@ -38,7 +36,7 @@ const ASK_TIME: Duration = Duration::from_secs(3);
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Changing {
-    /// How many pairs of keys `network.toml` listed before.
+    /// How many `snapshot_keys` `network.toml` listed before.
     from: usize,
     /// The operator's new key. A release before 0.9 made none.
     operator: Option<PublicKey>,
@@ -116,16 +114,12 @@ pub enum Changed {
 }
 
 impl Folder {
-    /// Replaces the operator's key and the log's, puts the directory's spare to use, and lists a new spare.
-    ///
-    /// The directory's key is listed one change before it signs, so that every reporter's `network.toml` has it by then. So
-    /// a change that was cut short must not be followed by a second. With `only_spares`, its key in use stays so, and is
-    /// listed again before the new spare.
-    pub async fn change_keys(&self, only_spares: bool, tell: impl FnOnce(Changed)) -> anyhow::Result<()> {
+    /// Replaces the operator's key, the directory's and the log's. Run again after it was cut short, it makes no second change.
+    pub async fn change_keys(&self, may_take_over: bool, tell: impl FnOnce(Changed)) -> anyhow::Result<()> {
         let mut folder = self.lock()?;
         let (mark, pairs) = (folder.home().path().join(CHANGING), folder.network.snapshot_keys.len());
         let (boot, session) = (alibi_net::clock::boot_id()?, || Session::open(Self::open(self.home().path())?));
-        if only_spares && (folder.is_retired()? || !mark.exists() && session()?.is_ousted().await) {
+        if may_take_over && (folder.is_retired()? || !mark.exists() && session()?.is_ousted().await) {
             return folder.take_over().map(|()| tell(Changed::TakenOver));
         }
         let earlier = mark.exists().then(|| files::read_toml::<Changing>(&mark)).transpose()?;
@@ -135,29 +129,28 @@ impl Folder {
         let earlier = earlier.filter(|it| it.from == pairs || it.operator.is_none_or(is_listed));
         let (from, mut operator) = earlier.as_ref().map_or((pairs, None), |it| (it.from, it.operator));
         if from == pairs {
-            let (session, to_use) = (session()?, folder.key_to_use(only_spares));
+            let session = session()?;
             let successor = match operator {
                 Some(key) => Identity::read(&folder.key_path(&key))?,
                 None => {
                     session.present_keys().await?;
                     session.check_witnesses_are_settled().await?;
-                    to_use.as_ref().map_err(BadInput::new)?;
                     folder.new_key()?
                 }
             };
-            let (to_use, today) =
-                (to_use?, session.directory.disowned().await.ok().and_then(|it| it.as_of.parse().ok()));
-            let log = folder.new_log_key(&successor, today)?;
+            let today = session.directory.disowned().await.ok().and_then(|it| it.as_of.parse().ok());
+            let keys = folder.signing_keys_after(&successor, today)?;
             operator = Some(successor.public());
             files::write_toml(&mark, &Changing { from, operator, told_in: None })?;
             session
-                .name_successor(&successor, log)
+                .name_successor(&successor, keys)
                 .await
                 .map_err(|why| if why.is::<Denied>() { outdated().into() } else { why })?;
-            folder.list_keys(&successor, only_spares.then_some(to_use), log)?;
+            folder.list_keys(&successor, keys)?;
         }
-        let _ = fs::remove_file(folder.home().path().join(PUT_BACK));
-        session()?.present_keys().await?;
+        let session = session()?;
+        session.present_keys().await?;
+        session.hand_over_key().await?;
         tell(if earlier.is_some() { Changed::Resumed } else { Changed::Anew });
         files::write_toml(&mark, &Changing { from, operator, told_in: Some(boot) })?;
         // From here on the same command is a new order, so nothing may follow, not even a sync.
@@ -189,29 +182,15 @@ impl Folder {
         changes.all(|change| change == id).then_some((network, id)).ok_or_else(outdated)
     }
 
-    /// The directory's spare, or else its key in use. A copy of the folder that missed a change has no secret for the former.
-    fn key_to_use(&self, only_spares: bool) -> Result<PublicKey, BadInput> {
-        let advice = match only_spares {
-            true => "is missing: it is the `signing.key` of a replica of the directory, so copy that here",
-            false => {
-                "is missing: copy `keys` from the folder that last changed the keys, or if that is lost, list a new \
-                 spare with `alibi admin change-keys --only-spares`"
-            }
+    /// They come from her new key, so a change that was cut short makes the same again.
+    fn signing_keys_after(&self, operator: &Identity, today: Option<Day>) -> std::io::Result<NewKeys> {
+        let derive = |purpose| {
+            let key = Identity::from_seed(Hash::of(purpose, &operator.seed()).0);
+            key.write(&self.key_path(&key.public())).map(|()| key.public())
         };
-        let held = |key: &PublicKey| Identity::read(&self.key_path(key)).is_ok_and(|secret| secret.public() == *key);
-        let may_be_earlier = only_spares && self.home().path().join(PUT_BACK).exists();
-        let mut older = self.network.snapshot_keys.iter().rev().skip(usize::from(only_spares)).copied();
-        let key = older.next().ok_or(BadInput::new("network.toml lists too few `snapshot_keys`"))?;
-        let found = Some(key).filter(held).or_else(|| older.find(held).filter(|_| may_be_earlier));
-        found.ok_or_else(|| files::blame(&self.key_path(&key), advice))
-    }
-
-    /// It comes from her new key, so a change that was cut short makes the same again.
-    fn new_log_key(&self, operator: &Identity, today: Option<Day>) -> std::io::Result<NewLogKey> {
-        let key = Identity::from_seed(Hash::of("alibi log key", &operator.seed()).0);
         // A date that is too early would fail sound receipts. The replicas have the rest of today, and tomorrow, to restart.
         let last_day = Day(Day::of(SystemTime::now()).max(today.unwrap_or(Day(0))).0 + 1);
-        key.write(&self.key_path(&key.public())).map(|()| NewLogKey { key: key.public(), last_day })
+        Ok(NewKeys { directory: derive("alibi directory key")?, log: derive("alibi log key")?, last_day })
     }
 
     /// The homes of the nodes that have not been replaced since the last change of keys.
@@ -223,14 +202,6 @@ impl Folder {
             Some(home.path().strip_prefix(home.path().ancestors().nth(2)?).ok()?.display().to_string())
         };
         Ok(BTreeSet::from_iter(homes.filter_map(name)).into_iter().collect())
-    }
-
-    /// For a restore by a folder that lacks the keys in use. Returns what to tell the operator.
-    pub(crate) fn put_back_keys(&self) -> std::io::Result<String> {
-        files::write_durably(&self.home().path().join(PUT_BACK), &[])?;
-        Ok("This folder lacks the signing keys in use, so these replicas keep their earlier ones. To retire those again, run \
-            `alibi admin change-keys --only-spares`, hand out network.toml, and run `alibi admin change-keys`."
-            .into())
     }
 
     /// One for snapshots and one for checkpoints.
@@ -246,23 +217,19 @@ impl Folder {
 }
 
 impl Locked {
-    /// Lists the operator's new key, the log's, and a new spare of the directory's. One that is `in_use` comes before that.
-    fn list_keys(&mut self, operator: &Identity, in_use: Option<PublicKey>, log: NewLogKey) -> anyhow::Result<()> {
-        let spare = self.new_key()?.public();
+    fn list_keys(&mut self, operator: &Identity, keys: NewKeys) -> anyhow::Result<()> {
         let nodes = String::from_iter(self.hosts().with_keys()?.iter().map(|(key, _)| format!("{key}\n")));
         files::write_durably(&self.home().path().join(EARLIER_NODES), nodes.as_bytes())?;
         self.publish(|network| {
-            network.succeed(operator.public(), log);
+            network.succeed(operator.public(), keys);
             network.witnesses = network.witnesses.take().map(|set| set.signed_by(operator));
-            network.snapshot_keys.extend(in_use.into_iter().chain([spare]));
         })?;
         self.take_up_key()
     }
 
     /// It asks nobody. Only whoever can put a `network.toml` on the hosts gains anything by it.
     fn take_over(&mut self) -> anyhow::Result<()> {
-        let in_use = self.key_to_use(true).or_else(|_| self.new_key().map(|key| key.public()))?;
         let operator = self.new_key()?;
-        self.list_keys(&operator, Some(in_use), self.new_log_key(&operator, None)?)
+        self.list_keys(&operator, self.signing_keys_after(&operator, None)?)
     }
 }

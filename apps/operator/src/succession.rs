@@ -1,24 +1,32 @@
 //! Having the directory [obey a new key](alibi_records::succession) of the operator's.
 
-use alibi_base::{BadInput, Identity};
-use alibi_directory::Order;
-use alibi_records::roster::Member;
-use alibi_records::succession::NewLogKey;
-use anyhow::{Context, ensure};
+use std::time::{Duration, Instant};
 
+use alibi_base::{BadInput, Identity, files};
+use alibi_directory::{Order, PUBLISH_INTERVAL};
+use alibi_records::Disowned;
+use alibi_records::roster::Member;
+use alibi_records::succession::NewKeys;
+use anyhow::{Context, ensure};
+use tokio::time::sleep;
+
+use crate::folder::in_use;
 use crate::session::Denied;
 use crate::{Folder, Session};
+
+const HALF_CHANGED: &str = "the keys may be half changed: run this again before any other command";
+const SIGNING_TIME: Duration = Duration::from_secs(30);
 
 impl Session {
     /// One order names the successor and signs the editors and their spares again, so of two rival changes one is refused
     /// whole. It may be repeated. It fails as [`Denied`] if the directory obeys neither key.
-    pub(crate) async fn name_successor(&self, successor: &Identity, log: NewLogKey) -> anyhow::Result<()> {
+    pub(crate) async fn name_successor(&self, successor: &Identity, keys: NewKeys) -> anyhow::Result<()> {
         let operator = self.folder.home().identity()?;
         let order = async || {
             let (view, ledger) = self.read_and_record().await?;
             let signed =
                 view.roster.members().filter(|it| !it.is_unsigned_editor()).filter_map(|it| it.signed_by(successor));
-            let enrolled = signed.chain([Member::successor(&operator, successor.public(), log)]).collect();
+            let enrolled = signed.chain([Member::successor(&operator, successor.public(), keys)]).collect();
             let order = Order { id: rand::random(), turn: Some(ledger.turn), enrolled, removed: Vec::new() };
             self.directory.order(&order).await.map_err(|why| self.refusal(why))
         };
@@ -26,13 +34,31 @@ impl Session {
             match order().await {
                 Ok(false) => {}
                 Err(why) if !why.is::<Denied>() => {
-                    return Err(why.context("the keys may be half changed: run this again before any other command"));
+                    return Err(why.context(HALF_CHANGED));
                 }
                 _ => break,
             }
         }
         let folder = Folder::open(self.folder.home().path())?;
         Self::with_key(folder, successor)?.read_and_record().await.map(drop)
+    }
+
+    /// Gives the replicas the directory's new key, and waits for a snapshot that it has signed. Her list of disowned anchors
+    /// is signed again too.
+    pub(crate) async fn hand_over_key(&self) -> anyhow::Result<()> {
+        let key = in_use(&self.folder.network.snapshot_keys).context("network.toml lists too few `snapshot_keys`")?;
+        let secret = Identity::read(&self.folder.key_path(key))?;
+        self.directory.hand_over(&secret).await.map_err(|why| self.refusal(why).context(HALF_CHANGED))?;
+        let give_up = Instant::now() + SIGNING_TIME;
+        while self.read_and_record().await?.0.head.is_some_and(|head| head.verify(&[*key]).is_err()) {
+            ensure!(Instant::now() < give_up, "the directory still signs with its retired key, so {HALF_CHANGED}");
+            sleep(PUBLISH_INTERVAL / 2).await;
+        }
+        let list = Disowned::path_beside(&self.folder.home().network_path());
+        if list.exists() {
+            files::write_toml(&list, &self.directory.disowned().await.context(HALF_CHANGED)?)?;
+        }
+        Ok(())
     }
 
     /// A change that waits was signed by the key that is about to be retired.

@@ -204,7 +204,7 @@ pub enum Action {
     },
     /// Replace your own key, and put new keys in use for signing snapshots and checkpoints
     ChangeKeys {
-        /// The folder that last changed the keys is lost: list a new key of your own, and a new spare for the next change
+        /// The folder that last changed the keys is lost, or is somebody else's: list new keys for the hosts that you give them to
         #[arg(long)]
         only_spares: bool,
     },
@@ -435,7 +435,9 @@ fn tell_of_keys(changed: Changed) {
         );
         println!("Reporters and editors need the new network.toml now.");
     } else {
-        println!("Reporters and editors need the new network.toml before the next change of keys.");
+        println!(
+            "Reporters and editors get the new keys when they next connect. Until then they believe the old ones."
+        );
     }
 }
 

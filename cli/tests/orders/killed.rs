@@ -118,19 +118,19 @@ fn init_and_change_keys() {
     let network = founded_despite_kills();
     let (mark, mut last_mark) = (network.path(FOLDER).join("changing-keys.toml"), String::new());
     network.at_each_write(|write| {
-        let before = network.keys().snapshot_keys.len();
+        let before = network.keys().operator_keys.len();
         let first = network.run_until(write, "admin change-keys");
         let killed = first.is_none();
         fs::read_to_string(&mark).into_iter().for_each(|it| last_mark = it);
         first.unwrap_or_else(|| network.say("admin change-keys")).ok();
-        assert_eq!((network.check_homes().len(), network.keys().snapshot_keys.len()), (5, before + 1), "write {write}");
+        assert_eq!((network.check_homes().len(), network.keys().operator_keys.len()), (5, before + 1), "write {write}");
         killed
     });
     // A power cut brings back the mark of a command that had ended.
     fs::write(mark, last_mark.replace(&alibi_net::clock::boot_id().unwrap(), "an earlier boot")).unwrap();
-    let before = network.keys().snapshot_keys.len();
+    let before = network.keys().operator_keys.len();
     network.say("admin change-keys").ok();
-    assert_eq!(network.keys().snapshot_keys.len(), before + 1);
+    assert_eq!(network.keys().operator_keys.len(), before + 1);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod following;
 mod grown;
 mod killed;
 mod mistyped;

@@ -136,7 +136,7 @@ fn an_older_copy_takes_over_after_the_folder_was_lost_but_only_on_hosts_that_get
     network.say(&within("admin change-keys")).fails(2, "--only-spares");
     network.say(&within("admin change-keys --only-spares")).ok();
     let (listed, in_use) = keys();
-    assert_eq!(in_use, network.keys().snapshot_keys[1]);
+    assert!(listed.ends_with(&[in_use; 2]) && !network.keys().snapshot_keys.contains(&in_use));
     let of_log = Home::new(folder.join(format!("hosts/{}/log-7100", network.ip))).signing_key().unwrap();
     assert!(!network.keys().log_keys.contains(&of_log.public()));
     network.say(&within("admin members")).fails(2, OUTDATED);
@@ -152,7 +152,7 @@ fn an_older_copy_takes_over_after_the_folder_was_lost_but_only_on_hosts_that_get
     network.say("admin members").fails(2, OUTDATED);
     assert!(network.say(&within("admin sign-editors")).ok().contains("eve's spare"));
     network.say(&within("admin change-keys")).ok();
-    assert_eq!(Some(&keys().1), listed.last());
+    assert!(keys().0.ends_with(&[keys().1; 2]) && !listed.contains(&keys().1));
     assert!(!network.keys().snapshot_keys.contains(&keys().1));
 }
 
@@ -171,7 +171,7 @@ fn no_node_obeys_a_retired_key_and_all_obey_the_new_one_before_they_have_the_new
     Runtime::new().unwrap().block_on(async {
         let (listed, key) = (network.keys(), alibi_base::Identity::generate().public());
         let node = alibi_rpc::Node::caller(&old, listed.directory[0].address).unwrap();
-        let log = alibi_records::succession::NewLogKey { key, last_day: Default::default() };
+        let log = alibi_records::succession::NewKeys { directory: key, log: key, last_day: Default::default() };
         for member in [Member::editor(key, "former".into(), None, &old), Member::successor(&old, key, log)] {
             let refused = alibi_directory::Admin::new(&node, &listed).enrol(vec![member]).await;
             assert_eq!(refused, Err(alibi_rpc::Error::Denied.into()));

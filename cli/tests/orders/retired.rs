@@ -17,7 +17,7 @@ impl Network {
         fs::rename(self.path(other), self.path(place)).unwrap();
     }
 
-    fn restart_log(&mut self) {
+    pub fn restart_log(&mut self) {
         for name in LOG_PORTS.map(|port| format!("log-{port}")) {
             self.kill(&name);
             self.start_node(&name);
@@ -222,18 +222,6 @@ fn verify_passes_nothing_that_only_a_retired_key_of_the_log_vouches_for() {
     network.restart_log();
     network.await_status("log-0");
     assert!(verify(&network, "").into_iter().all(|ran| !ran.ok().contains("retired")));
-}
-
-/// The directory is not restarted, so it stands for whoever signs with its first key.
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_reporter_takes_no_snapshot_from_a_key_of_the_directorys_that_two_changes_have_retired() {
-    let network = Network::start();
-    network.join("ana");
-    network.prove("ana", "harbour", "before");
-    (0..2).for_each(|_| drop(network.say("admin change-keys").ok()));
-    fs::copy(network.path(FOLDER).join("network.toml"), network.path("ana/network.toml")).unwrap();
-    assert!((0..5).all(|_| network.send("ana", "harbour", "after").code != Some(0)), "a known issue");
 }
 
 #[test]

@@ -134,8 +134,8 @@ fn shards_and_replicas_that_are_added_together_each_get_a_place() {
         network.say("admin change-keys").ok();
     });
     assert_eq!(
-        (network.keys().directory.len(), network.keys().snapshot_keys.len()),
-        (5, before.snapshot_keys.len() + 1)
+        (network.keys().directory.len(), network.keys().operator_keys.len()),
+        (5, before.operator_keys.len() + 1)
     );
 }
 

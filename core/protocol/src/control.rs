@@ -4,6 +4,7 @@ use alibi_base::{Hash, PublicKey, wire};
 use alibi_records::Disowned;
 use alibi_records::receipts::{Attempts, Context, Day, ItemTag, NotSaved, Run, RunId, Saved, SessionId};
 use alibi_records::snapshot::{ProvenAnchor, SignedHead};
+use alibi_records::succession::Succession;
 use alibi_records::word::Grounds;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,8 @@ pub enum Up {
         /// Her present session, which she counts herself.
         running: Option<SessionId>,
     },
+    /// Asks for the changes of keys since this key of the operator's, since she lacks the one that signed a lease's snapshot.
+    Successions(PublicKey),
 }
 
 impl Up {
@@ -94,6 +97,8 @@ pub enum Down {
     },
     /// It still has the run that she has repeated, and will answer for it.
     StillSaving(RunId),
+    /// They lead to the key that signed this head.
+    Successions(Vec<Succession>, Box<SignedHead>),
 }
 
 /// The answer to [`Up::Inquiry`].

@@ -5,8 +5,10 @@
 
 use std::sync::{Arc, RwLock};
 
-use alibi_base::{PublicKey, codec};
+use alibi_base::codec;
+use alibi_records::DirectoryKeys;
 use alibi_records::snapshot::{Anchors, Entry, ProvenAnchor, SignedHead, VerifiedHead};
+use alibi_records::succession::Succession;
 use alibi_records::volunteers::{Inclusion, Volunteers};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +27,18 @@ pub const SIGNS: u8 = 32;
 enum Sign {
     Volunteer(Entry, Inclusion),
     Bureau(ProvenAnchor, SignedHead),
+    /// One of those, encoded, for a reporter who may have missed the change that named its key.
+    After(Box<Succession>, Vec<u8>),
+}
+
+impl Sign {
+    fn encode(&self, after: Option<Succession>) -> Vec<u8> {
+        let sign = codec::encode(self);
+        match after {
+            Some(succession) => codec::encode(&Self::After(succession.into(), sign)),
+            None => sign,
+        }
+    }
 }
 
 /// A landmark's encoded signs. Clones share them, and a volunteer's relay has none.
@@ -33,7 +47,7 @@ pub struct Signpost(Arc<RwLock<Vec<Vec<u8>>>>);
 
 impl Signpost {
     /// Points to some of a snapshot's volunteers and instances. `salt` picks which.
-    pub fn renew(&self, head: SignedHead, anchors: &Anchors, entries: &[Entry], salt: u64) {
+    pub fn renew(&self, head: SignedHead, after: Option<Succession>, anchors: &Anchors, entries: &[Entry], salt: u64) {
         let (mut contacts, listed) = (Contacts::sample(entries.iter(), salt), Volunteers::new(head, entries.iter()));
         contacts.bureaus.sort_by_cached_key(|bureau| alibi_base::Hash::of("alibi signpost", &(salt, bureau.peer.key)));
         let bureaus = contacts.bureaus.iter().filter_map(|bureau| anchors.prove(&bureau.peer.key)).take(BUREAUS);
@@ -43,7 +57,7 @@ impl Signpost {
         };
         let volunteers = contacts.entries_in(&listed).into_iter().map(vouch);
         let signs = bureaus.map(|bureau| Sign::Bureau(bureau.clone(), head)).chain(volunteers);
-        let signs = signs.take(SIGNS.into()).map(|sign| codec::encode(&sign)).collect();
+        let signs = signs.take(SIGNS.into()).map(|sign| sign.encode(after)).collect();
         *self.0.write().expect("no holder panics") = signs;
     }
 
@@ -57,14 +71,17 @@ impl Signpost {
 }
 
 /// The sign for one of a snapshot's instances, if it lists any. `salt` picks which.
-pub fn bureau_sign(head: SignedHead, anchors: &Anchors, salt: u64) -> Option<Vec<u8>> {
+pub fn bureau_sign(head: SignedHead, after: Option<Succession>, anchors: &Anchors, salt: u64) -> Option<Vec<u8>> {
     let instances = Vec::from_iter(anchors.entries().filter(|entry| entry.endpoint_name().is_some()));
     let picked = instances[salt.checked_rem(instances.len() as u64)? as usize];
-    Some(codec::encode(&Sign::Bureau(anchors.prove(&picked.key)?.clone(), head)))
+    Some(Sign::Bureau(anchors.prove(&picked.key)?.clone(), head).encode(after))
 }
 
 /// The instance that a sign names, after the number of the signed snapshot that lists it as one.
-pub fn read_bureau(sign: &[u8], verify: impl FnOnce(&SignedHead) -> Option<VerifiedHead>) -> Option<(u64, Bureau)> {
+pub fn read_bureau(
+    sign: &[u8],
+    verify: impl FnOnce(&[Succession], &SignedHead) -> Option<VerifiedHead>,
+) -> Option<(u64, Bureau)> {
     let (number, entry) = check(sign, verify)?;
     Some((number, Contacts::sample([&entry].into_iter(), 0).bureaus.pop()?))
 }
@@ -82,19 +99,29 @@ pub fn is_answer(datagram: &[u8], nonce: [u8; 8]) -> bool {
 }
 
 /// The volunteer or instance that an answer names, if a snapshot that one of these keys signed lists it as such.
-pub fn read(datagram: &[u8], nonce: [u8; 8], snapshot_keys: &[PublicKey]) -> Option<Entry> {
+pub fn read(datagram: &[u8], nonce: [u8; 8], keys: &DirectoryKeys) -> Option<Entry> {
     let sign = datagram.strip_prefix(ANSWER_MARK)?.strip_prefix(&nonce)?;
-    check(sign, |head| head.verify(snapshot_keys).ok()).map(|(_, entry)| entry)
+    let verify = |after: &[Succession], head: &SignedHead| {
+        let mut keys = keys.clone();
+        keys.follow(after, head);
+        keys.verify(head)
+    };
+    check(sign, verify).map(|(_, entry)| entry)
 }
 
-fn check(sign: &[u8], verify: impl FnOnce(&SignedHead) -> Option<VerifiedHead>) -> Option<(u64, Entry)> {
-    match codec::decode(sign).ok()? {
+fn check(sign: &[u8], verify: impl FnOnce(&[Succession], &SignedHead) -> Option<VerifiedHead>) -> Option<(u64, Entry)> {
+    let (after, sign) = match codec::decode(sign).ok()? {
+        Sign::After(succession, sign) => (Some(*succession), codec::decode(&sign).ok()?),
+        sign => (None, sign),
+    };
+    match sign {
+        Sign::After(..) => None,
         Sign::Volunteer(entry, proof) => {
-            let head = verify(&proof.head)?;
+            let head = verify(after.as_slice(), &proof.head)?;
             (!entry.is_anchor() && proof.covers(std::slice::from_ref(&entry), &head)).then_some((head.number, entry))
         }
         Sign::Bureau(anchor, head) => {
-            let head = verify(&head)?;
+            let head = verify(after.as_slice(), &head)?;
             Some((head.number, head.check(&anchor).ok().filter(|it| it.endpoint_name().is_some())?.clone()))
         }
     }
@@ -102,7 +129,7 @@ fn check(sign: &[u8], verify: impl FnOnce(&SignedHead) -> Option<VerifiedHead>) 
 
 #[cfg(test)]
 mod tests {
-    use alibi_base::{Hash, Identity};
+    use alibi_base::{Hash, Identity, PublicKey};
     use alibi_proof::{Disc, Point};
     use alibi_records::merkle;
     use alibi_records::snapshot::{CircuitKey, Head, Kind};
@@ -123,16 +150,18 @@ mod tests {
         let head = Head { number: 1, previous: Hash::ZERO, anchors_root: anchors.root(), anchor_count: 1, relays_root };
         let (signpost, nonce) = (Signpost::default(), [7; 8]);
         let told = |named: Entry, key| {
-            signpost.renew(head.sign(&signer), &anchors, &[bureau.clone(), named], 0);
-            Vec::from_iter((0..SIGNS).filter_map(|it| read(&signpost.answer(&question(nonce, it))?, nonce, &[key])))
+            signpost.renew(head.sign(&signer), None, &anchors, &[bureau.clone(), named], 0);
+            Vec::from_iter(
+                (0..SIGNS).filter_map(|it| read(&signpost.answer(&question(nonce, it))?, nonce, &vec![key].into())),
+            )
         };
         assert_eq!(told(volunteer(2), signer.public()), [bureau.clone(), volunteer(2)]);
         assert_eq!(told(volunteer(3), signer.public()), std::slice::from_ref(&bureau));
         assert_eq!(told(volunteer(2), Identity::from_seed([2; 32]).public()), []);
         assert_eq!(signpost.answer(&question(nonce, 0)[..100]), None);
 
-        let sign = bureau_sign(head.sign(&signer), &anchors, 5).unwrap();
-        let read = |sign: &[u8]| read_bureau(sign, |head| head.verify(&[signer.public()]).ok());
+        let sign = bureau_sign(head.sign(&signer), None, &anchors, 5).unwrap();
+        let read = |sign: &[u8]| read_bureau(sign, |_, head| head.verify(&[signer.public()]).ok());
         let truth = read(&sign).filter(|(number, named)| (*number, named.peer) == (1, bureau.peer())).unwrap();
         for (place, flipped) in (0..sign.len()).flat_map(|place| [1, 2, 0x40, 0x80, 0xff].map(|bits| (place, bits))) {
             let mut changed = sign.clone();

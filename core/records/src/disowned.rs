@@ -63,16 +63,27 @@ impl Disowned {
     /// Writes it there, unless a quicker command has written a later list.
     pub fn keep_at(&self, path: &Path, network: &Network) -> io::Result<()> {
         let _turn = files::take_turn(&path.with_extension("lock"))?;
-        if files::read_toml::<Self>(path).is_ok_and(|kept| kept.is_of(network) && kept.supersedes(self)) {
+        if files::read_toml::<Self>(path).is_ok_and(|kept| kept.is_in_force(network) && kept.supersedes(self)) {
             return Ok(());
         }
         files::write_toml(path, self)
     }
 
+    /// Whether any key of the directory's has signed it. That will do only for a list that she has kept herself.
     #[must_use]
     pub fn is_of(&self, network: &Network) -> bool {
+        self.is_by(&network.snapshot_keys)
+    }
+
+    /// The same for a key that is not retired. Whoever has a retired one can sign any date.
+    #[must_use]
+    pub fn is_in_force(&self, network: &Network) -> bool {
+        self.is_by(network.snapshot_keys_in_force())
+    }
+
+    fn is_by(&self, keys: &[PublicKey]) -> bool {
         let signed = signed(&self.as_of, self.position, &self.anchors);
-        network.snapshot_keys.iter().any(|key| key.verifies(PURPOSE, &signed, &self.signature))
+        keys.iter().any(|key| key.verifies(PURPOSE, &signed, &self.signature))
     }
 
     /// Whether it is the later word on every anchor that `other` has. A disowning's day can be corrected, but it never goes.

@@ -149,14 +149,17 @@ impl Keyring {
         Some(Self { masthead, spares, successions, signature })
     }
 
-    /// As [`SignedMasthead::verify`], for the spares too, and by no key of the operator's that is retired.
+    /// As [`SignedMasthead::verify`], for the spares too, and by no key that her file has retired.
     pub fn verify(&self, network: &Network, reporter: &PublicKey, story: &str) -> Option<(&Masthead, Keyholders)> {
         let Self { masthead, spares, successions, .. } = self;
         let text = codec::encode(&(masthead, spares, successions));
-        let masthead = masthead.verify(&network.following(successions), reporter, story)?;
+        let followed = network.following(successions);
+        let masthead = masthead.verify(&followed, reporter, story)?;
         let holders =
             Keyholders { editors: masthead.editors.clone(), spares: spares.clone(), successions: successions.clone() };
-        let is_signed = network.snapshot_keys.iter().any(|key| key.verifies(KEYRING, &text, &self.signature));
+        let retired = network.snapshot_keys.len() - network.snapshot_keys_in_force().len();
+        let is_signed =
+            followed.snapshot_keys[retired..].iter().any(|key| key.verifies(KEYRING, &text, &self.signature));
         (is_signed && holders.are_signed(story, network)).then_some((masthead, holders))
     }
 }
@@ -259,7 +262,11 @@ mod tests {
     #[test]
     fn once_the_operators_key_is_replaced_only_the_new_one_puts_a_key_on_a_story_whichever_file_a_reporter_has() {
         let (old, new, ana) = (identity(1), identity(9), identity(3).public());
-        let log = crate::succession::NewLogKey { key: identity(10).public(), last_day: Default::default() };
+        let log = crate::succession::NewKeys {
+            directory: identity(2).public(),
+            log: identity(10).public(),
+            last_day: Default::default(),
+        };
         let (edna, successor) = (editor(5, "edna", None), Member::successor(&old, new.public(), log));
         let hers = spare(&edna, 8, true, 1);
         let [signed, spared] = [&edna, &hers].map(|it| it.signed_by(&new).unwrap());

@@ -6,6 +6,7 @@ pub mod addresses;
 pub mod anchor_file;
 mod confirmation;
 pub mod credential;
+mod directory_keys;
 mod disowned;
 pub mod footing;
 mod handed_out;
@@ -27,7 +28,8 @@ pub mod witness;
 pub mod word;
 
 pub use confirmation::Confirmation;
+pub use directory_keys::DirectoryKeys;
 pub use disowned::Disowned;
 pub use handed_out::HandedOut;
-pub use network::{DirectoryReplica, Network, Retired};
+pub use network::{DirectoryReplica, Network, Retired, in_force};
 pub use scope::Scope;

@@ -17,7 +17,7 @@ pub struct Network {
     pub name: String,
     /// The operator's keys. Only the last may change the roster and the replica groups.
     pub operator_keys: Vec<PublicKey>,
-    /// Every key that has ever signed snapshots, so that old receipts still verify.
+    /// Every key that has ever signed snapshots, so that old receipts still verify. See [`Self::snapshot_keys_in_force`].
     pub snapshot_keys: Vec<PublicKey>,
     /// Every key that has ever signed log checkpoints. The last but one does so now.
     pub log_keys: Vec<PublicKey>,
@@ -65,6 +65,11 @@ impl DirectoryReplica {
     }
 }
 
+/// The key in use, and after it the same again, or a spare that no change of keys has used.
+pub fn in_force(keys: &[PublicKey]) -> &[PublicKey] {
+    &keys[keys.len().saturating_sub(2)..]
+}
+
 impl Network {
     pub const FORMAT: u32 = 1;
 
@@ -78,6 +83,11 @@ impl Network {
 
     pub fn of(home: &Home) -> Result<Self, BadInput> {
         Self::read(&home.network_path())
+    }
+
+    /// Those that vouch for the present. The others vouch only for snapshots that the log has judged receipts by.
+    pub fn snapshot_keys_in_force(&self) -> &[PublicKey] {
+        in_force(&self.snapshot_keys)
     }
 
     /// The last day for which this key of the log's vouches. `None` if it is not retired.

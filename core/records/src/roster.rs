@@ -12,7 +12,7 @@ use alibi_proof::Disc;
 use serde::{Deserialize, Serialize};
 
 use crate::receipts::Day;
-use crate::succession::{NewLogKey, Succession};
+use crate::succession::{NewKeys, Succession};
 
 /// Fewer hex digits than this are not taken for a key.
 const SHORT_KEY_DIGITS: usize = 12;
@@ -99,7 +99,7 @@ pub enum Role {
     /// A key that [succeeded](crate::succession) another as the operator's.
     Operator {
         after: PublicKey,
-        log: NewLogKey,
+        keys: NewKeys,
         signature: Signature,
     },
 }
@@ -229,8 +229,13 @@ impl Roster {
 
     /// The key to obey, for a node whose `network.toml` ends with this one.
     pub fn operator_after(&self, listed: PublicKey) -> PublicKey {
+        self.successions_after(listed).last().map_or(listed, |last| last.to)
+    }
+
+    /// Those that lead there, in their order.
+    pub fn successions_after(&self, listed: PublicKey) -> impl Iterator<Item = Succession> {
         let all = &self.index().successions;
-        std::iter::successors(Some(listed), |key| Some(all.get(key)?.to)).take(all.len() + 1).last().unwrap_or(listed)
+        std::iter::successors(all.get(&listed), |last| all.get(&last.to)).take(all.len()).copied()
     }
 
     fn index(&self) -> &Index {

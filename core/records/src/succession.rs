@@ -4,11 +4,12 @@
 //! its roster. So whoever has an older file follows the successions from the last key that she knows. A file that is handed
 //! out needs none, and overrules any that start from an earlier key.
 //!
-//! A succession names the log's new key too. A spare would not do for that, since every copy of her folder has the spares.
+//! A succession names new keys for the directory and the log too. Spares would not do, since every copy of her folder has those.
 
 use std::collections::BTreeSet;
+use std::io;
 
-use alibi_base::{Identity, PublicKey, Signature, codec};
+use alibi_base::{Home, Identity, PublicKey, Signature, codec, files};
 use serde::{Deserialize, Serialize};
 
 use crate::receipts::Day;
@@ -21,27 +22,44 @@ const PURPOSE: &str = "alibi operator's successor 1";
 pub struct Succession {
     pub from: PublicKey,
     pub to: PublicKey,
-    pub log: NewLogKey,
+    pub keys: NewKeys,
     signature: Signature,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NewLogKey {
-    pub key: PublicKey,
-    /// That of the keys which it retires.
+pub struct NewKeys {
+    pub directory: PublicKey,
+    pub log: PublicKey,
+    /// That of the log's keys which it retires.
     pub last_day: Day,
 }
 
+impl Succession {
+    /// Those that lead on from this key of the operator's, in their order, each signed by the key before.
+    pub fn chain(first: PublicKey, all: &[Self]) -> Vec<Self> {
+        let mut chain = Vec::<Self>::new();
+        while let Some(next) = all.iter().find(|Self { from, to, keys, signature }| {
+            *from == chain.last().map_or(first, |last| last.to)
+                && to != from
+                && chain.iter().all(|earlier| earlier.from != *to)
+                && from.verifies(PURPOSE, &codec::encode(&(to, keys)), signature)
+        }) {
+            chain.push(*next);
+        }
+        chain
+    }
+}
+
 impl Member {
-    pub fn successor(operator: &Identity, key: PublicKey, log: NewLogKey) -> Self {
-        let signature = operator.sign(PURPOSE, &codec::encode(&(key, log)));
-        let role = Role::Operator { after: operator.public(), log, signature };
+    pub fn successor(operator: &Identity, key: PublicKey, keys: NewKeys) -> Self {
+        let signature = operator.sign(PURPOSE, &codec::encode(&(key, keys)));
+        let role = Role::Operator { after: operator.public(), keys, signature };
         Self { key, name: "operator".into(), role }
     }
 
     pub fn as_succession(&self) -> Option<Succession> {
-        let Role::Operator { after, log, signature } = self.role else { return None };
-        Some(Succession { from: after, to: self.key, log, signature })
+        let Role::Operator { after, keys, signature } = self.role else { return None };
+        Some(Succession { from: after, to: self.key, keys, signature })
     }
 
     /// An editor or a spare, as this key would sign her. `None` for any other member.
@@ -57,27 +75,32 @@ impl Member {
 }
 
 impl Network {
-    /// Lists the operator's new key and the log's, and retires the log's others.
-    pub fn succeed(&mut self, operator: PublicKey, log: NewLogKey) {
-        let retired = |&key| Retired { key, last_day: self.last_day_of(&key).unwrap_or(log.last_day) };
+    /// Lists the new keys, and retires all the others.
+    pub fn succeed(&mut self, operator: PublicKey, keys: NewKeys) {
+        let retired = |&key| Retired { key, last_day: self.last_day_of(&key).unwrap_or(keys.last_day) };
         self.retired = BTreeSet::from_iter(&self.log_keys).into_iter().map(retired).collect();
         self.operator_keys.push(operator);
         // The key in use is the last but one. It stands in the spare's place too.
-        self.log_keys.extend([log.key; 2]);
+        self.snapshot_keys.extend([keys.directory; 2]);
+        self.log_keys.extend([keys.log; 2]);
     }
 
     /// With the keys that these successions lead to from its last key of the operator's.
     pub fn following(&self, successions: &[Succession]) -> Self {
         let mut network = self.clone();
-        while let Some(next) = successions.iter().find(|Succession { from, to, log, signature }| {
-            let keys = &network.operator_keys;
-            Some(from) == keys.last()
-                && !keys.contains(to)
-                && from.verifies(PURPOSE, &codec::encode(&(to, log)), signature)
-        }) {
-            network.succeed(next.to, next.log);
-        }
+        let chain = self.operator_keys.last().into_iter().flat_map(|last| Succession::chain(*last, successions));
+        chain.take_while(|it| !self.operator_keys.contains(&it.to)).for_each(|it| network.succeed(it.to, it.keys));
         network
+    }
+
+    /// Writes its keys into this home's `network.toml`, if they have succeeded those.
+    pub fn keep_keys_in(&self, home: &Home) -> io::Result<()> {
+        let file = Self::of(home).map_err(io::Error::other)?;
+        let Self { operator_keys, snapshot_keys, log_keys, retired, .. } = self.clone();
+        if operator_keys.len() <= file.operator_keys.len() || !operator_keys.starts_with(&file.operator_keys) {
+            return Ok(());
+        }
+        files::write_toml(&home.network_path(), &Self { operator_keys, snapshot_keys, log_keys, retired, ..file })
     }
 
     /// The same with none of her retired keys, for whatever claims to hold now.
@@ -96,25 +119,25 @@ mod tests {
     #[test]
     fn successions_lead_on_only_from_the_last_key_that_a_file_lists() {
         let [first, second, third, rival] = [1, 2, 3, 4].map(|number| Identity::from_seed([number; 32]));
-        let log_of = |operator: &Identity| {
+        let keys_of = |operator: &Identity| {
             let number = operator.seed()[0];
-            NewLogKey { key: PublicKey([number; 32]), last_day: Day(number.into()) }
+            NewKeys { directory: PublicKey([!number; 32]), log: PublicKey([number; 32]), last_day: Day(number.into()) }
         };
         let file = |keys: &[&Identity]| {
             let (name, operator_keys, snapshot_keys, log_keys, directory, witnesses, retired) = Default::default();
             let mut file =
                 Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory, witnesses, retired };
-            keys.iter().for_each(|key| file.succeed(key.public(), log_of(key)));
+            keys.iter().for_each(|key| file.succeed(key.public(), keys_of(key)));
             file
         };
-        let member = |from, to: &Identity| Member::successor(from, to.public(), log_of(to));
+        let member = |from, to: &Identity| Member::successor(from, to.public(), keys_of(to));
         let mut roster = Roster::default();
         [(&second, &third), (&first, &second)].iter().for_each(|(from, to)| roster.insert(member(from, to)));
         let sound = roster.successions();
         let followed = file(&[&first]).following(&sound);
         assert_eq!(followed, file(&[&first, &second, &third]));
         assert_eq!(
-            [&first, &second, &third].map(|it| followed.last_day_of(&log_of(it).key)),
+            [&first, &second, &third].map(|it| followed.last_day_of(&keys_of(it).log)),
             [Some(Day(2)), Some(Day(3)), None]
         );
         assert_eq!(file(&[&first]).as_of_now(&sound).operator_keys, [third.public()]);
@@ -126,7 +149,7 @@ mod tests {
         let of = |from, to| member(from, to).as_succession().unwrap();
         let handed_out = file(&[&first, &second]);
         let forged = Succession { from: second.public(), ..of(&first, &rival) };
-        let swapped = Succession { log: log_of(&rival), ..of(&second, &third) };
+        let swapped = Succession { keys: keys_of(&rival), ..of(&second, &third) };
         assert_eq!(handed_out.following(&[of(&first, &rival), forged, swapped, of(&second, &first)]), handed_out);
     }
 }

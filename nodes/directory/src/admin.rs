@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::{Hash, Peer, PublicKey};
+use alibi_base::{Hash, Identity, Peer, PublicKey};
 use alibi_records::registration::Standing;
 use alibi_records::roster::Member;
 use alibi_records::snapshot::SignedHead;
@@ -16,6 +16,7 @@ use crate::calls::{
     Confirm, Enter, Extract, FindReporters, GetDisowned, GetExtract, GetLedger, GetLogShards, GetOperators, GetPage,
     GetSnapshot, GetStandings, GetSurveys, IsClosed, Merge, Resurvey,
 };
+use crate::node::signing::TakeKey;
 use crate::retention::Entry;
 use crate::surveys::{Boot, Surveys};
 use crate::{Error, Ledger, Order};
@@ -62,6 +63,11 @@ impl Admin {
     /// The same for entries that another copy has.
     pub async fn merge(&self, entries: Vec<Arc<Entry>>) -> Result<bool, Error> {
         self.0.call(&Merge(entries), TIMEOUT).await
+    }
+
+    /// Has the replicas sign with the key that the last succession names.
+    pub async fn hand_over(&self, key: &Identity) -> Result<(), Error> {
+        self.0.call_any(&TakeKey(key.seed()), TIMEOUT).await
     }
 
     /// Whether it may have lost an order, and so serves nobody else.

@@ -6,36 +6,41 @@ use std::time::Duration;
 use alibi_base::{PublicKey, Stamp};
 use alibi_records::Network;
 use alibi_records::credential::{Admission, Credential, Revocations};
+use alibi_records::roster::Roster;
 use foldhash::HashMap;
 use parking_lot::RwLock;
 
 /// A credential that is not asked for is kept for at least this long, which is longer than an idle circuit is.
 const PERIOD: Duration = Duration::from_secs(300);
-/// The key in use, and its spare. A key that was retired, perhaps for having leaked, thus admits nobody.
-const LIVE_KEYS: usize = 2;
 
 /// Clones share one memory.
 #[derive(Clone)]
 pub struct Admissions {
-    snapshot_keys: Arc<[PublicKey]>,
+    network: Arc<Network>,
     checked: Arc<RwLock<Checked>>,
 }
 
 #[derive(Default)]
 struct Checked {
+    /// Those in force. A key that was retired, perhaps for having leaked, admits nobody new.
+    keys: Arc<[PublicKey]>,
     /// Those asked for in this period, and in the one before it.
     recent: HashMap<PublicKey, Admission>,
     older: HashMap<PublicKey, Admission>,
     period_ends: Stamp,
 }
 
-pub(crate) fn live_keys(keys: &[PublicKey]) -> &[PublicKey] {
-    &keys[keys.len().saturating_sub(LIVE_KEYS)..]
-}
-
 impl Admissions {
     pub fn new(network: &Network) -> Self {
-        Self { snapshot_keys: live_keys(&network.snapshot_keys).into(), checked: Arc::default() }
+        let checked = Checked { keys: network.snapshot_keys_in_force().into(), ..Checked::default() };
+        Self { network: network.clone().into(), checked: Arc::new(checked.into()) }
+    }
+
+    /// Takes up the key that the roster's successions lead to.
+    pub(crate) fn follow(&self, roster: &Roster) {
+        if let Some(last) = self.network.operator_keys.last().and_then(|key| roster.successions_after(*key).last()) {
+            self.checked.write().keys = [last.keys.directory].into();
+        }
     }
 
     /// The evidence that a key is a reporter's as of this list: what she has `shown`, or what she showed lately.
@@ -51,7 +56,10 @@ impl Admissions {
         }
         let known = self.recall(key, now).filter(|known| list.covers(known));
         let is_news = |shown: &Credential| known.is_none_or(|it| it.era() != list.era() && it.credential != *shown);
-        let checked = shown.filter(is_news).and_then(|shown| shown.check(key, &list.eras(), &self.snapshot_keys));
+        let checked = shown.filter(is_news).and_then(|shown| {
+            let keys = self.checked.read().keys.clone();
+            shown.check(key, &list.eras(), &keys)
+        });
         checked.inspect(|admission| self.remember(*key, *admission, now)).or(known)
     }
 
@@ -80,6 +88,8 @@ impl Admissions {
 mod tests {
     use alibi_base::Identity;
     use alibi_records::credential::Amendment;
+    use alibi_records::roster::Member;
+    use alibi_records::succession::NewKeys;
 
     use super::*;
 
@@ -90,7 +100,7 @@ mod tests {
     }
 
     fn admissions() -> Admissions {
-        let (name, operator_keys, log_keys, directory, witnesses) = Default::default();
+        let ((name, log_keys, directory, witnesses), operator_keys) = (Default::default(), vec![signer(7).public()]);
         let snapshot_keys = [0, 1, 2].map(|number| signer(number).public()).into();
         Admissions::new(&Network {
             format: 1,
@@ -118,11 +128,16 @@ mod tests {
 
     #[test]
     fn a_retired_key_admits_nobody() {
-        let admits = |number| {
-            let shown = Admission::issue(&ANA, 0, &signer(number)).credential;
-            admissions().admit(&ANA, Some(shown), &Revocations::default(), Stamp::default()).is_some()
+        let admits = |number, roster: &Roster| {
+            let (node, shown) = (admissions(), Admission::issue(&ANA, 0, &signer(number)).credential);
+            node.follow(roster);
+            node.admit(&ANA, Some(shown), &Revocations::default(), Stamp::default()).is_some()
         };
-        assert_eq!([0, 1, 2, 3].map(admits), [false, true, true, false]);
+        let mut roster = Roster::default();
+        assert_eq!([0, 1, 2, 3].map(|it| admits(it, &roster)), [false, true, true, false]);
+        let keys = NewKeys { directory: signer(3).public(), log: ANA, last_day: Default::default() };
+        roster.insert(Member::successor(&signer(7), signer(8).public(), keys));
+        assert_eq!([0, 1, 2, 3].map(|it| admits(it, &roster)), [false, false, false, true]);
     }
 
     #[test]

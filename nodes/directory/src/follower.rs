@@ -407,6 +407,7 @@ impl Following {
     }
 
     fn announce(&self, view: &View, update: Update) {
+        self.admissions.follow(&view.roster);
         let mut snapshots = self.snapshots.lock();
         if let Some(head) = view.head.filter(|head| snapshots.back().is_none_or(|(last, _)| last != head)) {
             if snapshots.len() == REMEMBERED_SNAPSHOTS {

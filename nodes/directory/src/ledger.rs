@@ -147,7 +147,11 @@ mod tests {
             enrolled: vec![Member::successor(
                 &old,
                 PublicKey([id; 32]),
-                alibi_records::succession::NewLogKey { key: PublicKey([id; 32]), last_day: Default::default() },
+                alibi_records::succession::NewKeys {
+                    directory: PublicKey([id; 32]),
+                    log: PublicKey([id; 32]),
+                    last_day: Default::default(),
+                },
             )],
             ..order(id.into(), None, &[])
         };

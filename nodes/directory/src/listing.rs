@@ -307,7 +307,8 @@ impl Listing {
             wanted.remove(&waiting.key);
         }
         let dropped: Vec<PublicKey> = view.entries.keys().filter(|key| !wanted.contains_key(key)).copied().collect();
-        if listed.is_empty() && dropped.is_empty() && number == view.number() + 1 {
+        let is_signed_so = || view.head.is_none_or(|head| head.verify(&[signing_key.public()]).is_ok());
+        if listed.is_empty() && dropped.is_empty() && number == view.number() + 1 && is_signed_so() {
             return None;
         }
         let leaves = |anchor: bool| -> Vec<Hash> {

@@ -5,22 +5,24 @@ mod closing;
 mod disowning;
 mod entering;
 mod people;
+pub(crate) mod signing;
 
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use alibi_base::{BadInput, Home, Identity, PublicKey};
+use alibi_base::{BadInput, Home, PublicKey};
 use alibi_onion::NodeKeys;
 use alibi_onion::survey::Bond;
-use alibi_records::Network;
 use alibi_records::keyholders::Keyring;
 use alibi_records::roster::{Member, Role, Roster};
+use alibi_records::{Network, in_force};
 use alibi_replica::{Group, GroupName, Options, Replica, Unavailable, Witnesses, Writer};
 use alibi_rpc::{Call, Error, Node};
 use serde::{Deserialize, Serialize};
 
 use self::allowance::Allowances;
+use self::signing::Signer;
 use crate::bookmark::Bookmark;
 use crate::bureaus::GetFormer;
 use crate::bureaus::keeper::Keeper;
@@ -101,10 +103,11 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             reminder,
             keys: NodeKeys::new(&identity, &mut rand::rng()),
             allowances,
-            signing_key: signing_key.clone(),
+            signer: Signer::of(home)?.into(),
         };
         server.serve_all();
-        tokio::spawn(server.follow_operator());
+        tokio::spawn(server.clone().follow_operator());
+        tokio::spawn(server.clone().keep_key_in_force());
         tracing::info!(address = %own.address, "directory replica started");
         found(&replica, founders).await;
         let own = replica.clone();
@@ -112,7 +115,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         tokio::spawn(crate::gauges::keep_publishing(replica.clone()));
         tokio::spawn(bureaus.keep());
         tokio::spawn(inheriting::catch_up(replica.clone()));
-        publish(&replica, &signing_key).await
+        publish(&server).await
     })
 }
 
@@ -124,14 +127,15 @@ async fn found(replica: &Replica<State>, founders: Vec<Member>) {
     }
 }
 
-/// While this replica leads, signs a snapshot whenever the list should change.
-async fn publish(replica: &Replica<State>, signing_key: &Identity) -> ! {
-    let (mut published_for, mut volunteers_due) = (None, Instant::now());
+/// While this replica leads, signs a snapshot whenever the list or the key should change.
+async fn publish(server: &Server) -> ! {
+    let (replica, mut published_for, mut volunteers_due) = (&server.replica, None, Instant::now());
     loop {
         tokio::time::sleep(PUBLISH_INTERVAL).await;
         let Ok(term) = replica.leading() else { continue };
+        let signing_key = &server.signing_key();
         let next = replica.local(|state| {
-            let now = Some((term, state.listing.position(), state.view.position));
+            let now = Some((term, signing_key.public(), state.listing.position(), state.view.position));
             let due = now != published_for
                 && (volunteers_due <= Instant::now() || state.listing.changes_anchors(&state.view));
             due.then(|| (now, state.listing.next_snapshot(&state.view, state.next_number(), signing_key)))
@@ -162,7 +166,7 @@ struct Server {
     /// Anchors seal their dispatches for these.
     keys: NodeKeys,
     allowances: Arc<parking_lot::Mutex<Allowances>>,
-    signing_key: Identity,
+    signer: Arc<Signer>,
 }
 
 /// Whom a call is for. The operator may make any.
@@ -289,6 +293,7 @@ impl Server {
 
     fn serve_all(&self) {
         self.serve_people();
+        self.serve_keys();
         self.serve_disowned();
         self.serve_ledger();
         self.serve(Callers::Followers, Self::follow);
@@ -314,7 +319,7 @@ impl Server {
         });
         self.serve(Callers::Endpoints, |server, _, GetMasthead { reporter, story, nonce }| async move {
             let (roster, asker) = server.tell(|state| (state.view.roster.clone(), state.member(&reporter))).await?;
-            Ok(asker.and_then(|asker| Keyring::of(&roster, story, asker, nonce, &server.signing_key)))
+            Ok(asker.and_then(|asker| Keyring::of(&roster, story, asker, nonce, &server.signing_key())))
         });
         self.serve(Callers::Desks, |server, caller, call: GetKeyholders| async move {
             server.tell(|state| call.answer(&state.view.roster, &caller)).await
@@ -357,9 +362,7 @@ impl Server {
             |_| true,
             move |caller, call| {
                 let server = server.clone();
-                async move {
-                    server.bureaus.leave(caller, call, crate::admissions::live_keys(&server.network.log_keys)).await
-                }
+                async move { server.bureaus.leave(caller, call, in_force(&server.network.log_keys)).await }
             },
         );
         self.serve(Callers::Shards, |server, _, GetFormer(shard)| async move { server.bureaus.former(shard).await });

@@ -207,7 +207,7 @@ pub fn start(
 fn point(state: &State, sign::Question { relay, nonce }: sign::Question, from: IpAddr) -> Option<Vec<u8>> {
     let view = &state.view;
     view.entries.get(&relay).filter(|entry| entry.address.ip() == from)?;
-    sign::Answer { nonce, sign: &bureau_sign(view.head?, &view.anchors, rand::random())? }.encode()
+    sign::Answer { nonce, sign: &bureau_sign(view.head?, view.succession(), &view.anchors, rand::random())? }.encode()
 }
 
 impl Registry {

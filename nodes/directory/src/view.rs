@@ -7,6 +7,7 @@ use alibi_base::{Hash, PublicKey};
 use alibi_records::credential::{Amendment, Revocations};
 use alibi_records::roster::{Member, Roster};
 use alibi_records::snapshot::{Anchors, Delta, Entry, SignedHead, SnapshotId};
+use alibi_records::succession::Succession;
 use serde::{Deserialize, Serialize};
 
 /// The roster, the revocations and the newest snapshot.
@@ -44,6 +45,12 @@ impl View {
 
     pub fn snapshot(&self) -> Option<SnapshotId> {
         self.head.map(|signed| signed.head.id())
+    }
+
+    /// The change of keys that named the signer of the newest snapshot, if any did.
+    pub fn succession(&self) -> Option<Succession> {
+        let head = self.head?;
+        self.roster.successions().into_iter().find(|it| head.verify(&[it.keys.directory]).is_ok())
     }
 
     /// What the next snapshot names as the one before it.

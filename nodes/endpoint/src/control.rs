@@ -14,6 +14,8 @@ use crate::leases::{self, Directory};
 
 /// The most keys that a lease request may ask about, in either list.
 const MAX_LEASE_KEYS: usize = 32;
+/// So many fit in a message. A reporter who has missed more changes of keys needs a new file.
+const MOST_SUCCESSIONS: usize = 128;
 
 /// What an endpoint must find out before it can answer.
 pub enum Question {
@@ -80,6 +82,11 @@ pub(crate) fn answer(
         Up::Lease(request) => lease(endpoint, circuit_key, directory, caller, request, now),
         Up::Plan { nonce, request } => {
             later(caller, 0, Question::Plan { client: caller.key, nonce, request: request.into() })
+        }
+        Up::Successions(after) => {
+            let view = directory.view();
+            let later = view.roster.successions_after(after).take(MOST_SUCCESSIONS).collect();
+            Some(Answer::Now(Down::Successions(later, view.head?.into()), Duration::ZERO))
         }
         Up::Feedback(feedback) => Some(Answer::PassOn(Report::new(&caller.key, feedback))),
         Up::TryLog => later(caller, 0, Question::TryLog(caller.key)),

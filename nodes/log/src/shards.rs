@@ -5,7 +5,7 @@ mod whole;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use alibi_base::{BadInput, Home, Identity, Peer, files};
+use alibi_base::{BadInput, Home, Identity, Peer};
 use alibi_directory::Follower;
 use alibi_directory::calls::GetLogShards;
 use alibi_records::Network;
@@ -126,14 +126,8 @@ impl Shards {
 
     /// Writes those into her file, so that it verifies what she is given from now on.
     pub fn keep_keys(&self, home: &Home) -> anyhow::Result<()> {
-        let (file, Network { operator_keys, log_keys, retired, .. }) = (Network::of(home)?, self.network.clone());
-        if operator_keys.len() > file.operator_keys.len() && operator_keys.starts_with(&file.operator_keys) {
-            let written =
-                files::write_toml(&home.network_path(), &Network { operator_keys, log_keys, retired, ..file });
-            written
-                .with_context(|| format!("cannot write the network's new keys to {}", home.network_path().display()))?;
-        }
-        Ok(())
+        (self.network.keep_keys_in(home))
+            .with_context(|| format!("cannot write the network's new keys to {}", home.network_path().display()))
     }
 
     pub fn numbers(&self) -> std::ops::Range<u16> {

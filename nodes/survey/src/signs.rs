@@ -14,10 +14,10 @@ pub async fn keep(signpost: Signpost, directory: Follower) {
         let (signpost, directory) = (signpost.clone(), directory.clone());
         let renew = move || {
             let view = directory.view();
-            let (head, anchors, entries) =
-                (view.head, view.anchors.clone(), Vec::from_iter(view.entries.values().cloned()));
+            let (head, after, anchors, entries) =
+                (view.head, view.succession(), view.anchors.clone(), Vec::from_iter(view.entries.values().cloned()));
             drop(view);
-            head.into_iter().for_each(|head| signpost.renew(head, &anchors, &entries, rand::random()));
+            head.into_iter().for_each(|head| signpost.renew(head, after, &anchors, &entries, rand::random()));
             entries.len() as u32
         };
         let relays = tokio::task::spawn_blocking(renew).await.unwrap_or_default();

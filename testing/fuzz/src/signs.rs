@@ -17,8 +17,8 @@ static GENUINE: LazyLock<(PublicKey, Signpost, Vec<u8>)> = LazyLock::new(|| {
         (Identity::from_seed([1; 32]), Anchors::from(ENTRIES[..2].to_vec()), Signpost::default());
     let relays_root = merkle::root(&[ENTRIES[2].leaf()]);
     let head = Head { number: 1, previous: Hash::ZERO, anchors_root: anchors.root(), anchor_count: 2, relays_root };
-    post.renew(head.sign(&key), &anchors, &ENTRIES[..3], 0);
-    (key.public(), post, signpost::bureau_sign(head.sign(&key), &anchors, 0).unwrap())
+    post.renew(head.sign(&key), None, &anchors, &ENTRIES[..3], 0);
+    (key.public(), post, signpost::bureau_sign(head.sign(&key), None, &anchors, 0).unwrap())
 });
 
 pub fn seeds() -> Vec<Vec<u8>> {
@@ -29,10 +29,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
 /// A sign names only what the snapshot lists, and no answer is longer than its question.
 pub fn read(input: &[u8]) -> bool {
     let (key, post, _) = &*GENUINE;
-    let bureau = signpost::read_bureau(input, |head| head.verify(&[*key]).ok())
+    let bureau = signpost::read_bureau(input, |_, head| head.verify(&[*key]).ok())
         .inspect(|(number, bureau)| assert_eq!((*number, bureau.peer), (1, ENTRIES[0].peer())));
-    let entry =
-        signpost::read(input, NONCE, &[*key]).inspect(|entry| assert!([&ENTRIES[0], &ENTRIES[2]].contains(&entry)));
+    let entry = signpost::read(input, NONCE, &vec![*key].into())
+        .inspect(|entry| assert!([&ENTRIES[0], &ENTRIES[2]].contains(&entry)));
     let answer = post.answer(input).inspect(|answer| assert!(answer.len() <= input.len()));
     bureau.is_some() || entry.is_some() || answer.is_some()
 }

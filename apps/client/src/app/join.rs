@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use alibi_base::{BadInput, Home, Identity, PublicKey, files};
 use alibi_protocol::{Contacts, Dismissal, Invitation, Redemption};
+use alibi_records::DirectoryKeys;
 use serde::{Deserialize, Serialize};
 
 use super::reporter::{make_folder, read, write};
@@ -89,7 +90,7 @@ fn make_home(home: Home, invitation: &Invitation, hidden_from: Option<&Hiding>) 
     let identity = home.identity()?;
     // A join writes that file only once its key is enrolled.
     if home.network_path().exists() && had_key {
-        match knock(&invitation.contacts, hidden_from, &invitation.network.snapshot_keys, identity.clone(), None)? {
+        match knock(&invitation.contacts, hidden_from, &(&invitation.network).into(), identity.clone(), None)? {
             Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => {
                 let why = "this home has a key that is no reporter's, such as an editor's; give another with --home";
                 return Err(files::blame(home.path(), why).into());
@@ -97,7 +98,7 @@ fn make_home(home: Home, invitation: &Invitation, hidden_from: Option<&Hiding>) 
             called => called?,
         }
     }
-    redeem(&identity, invitation, &invitation.contacts, hidden_from, &invitation.network.snapshot_keys)?;
+    redeem(&identity, invitation, &invitation.contacts, hidden_from, &(&invitation.network).into())?;
     files::write_toml(&home.network_path(), &invitation.network)?;
     write(&joined_path(&home), &Joined { invitation: invitation.identity().public() })?;
     let (network, contacts) = (invitation.network.clone(), invitation.contacts.clone().into());
@@ -138,11 +139,11 @@ fn join_again(
         contacts = contacts.before(doors);
     }
     // A knock knows nothing of the snapshots that she has used, so it is given no key by which to heed a sign.
-    match knock(&contacts, hidden_from, &[], reporter.identity.clone(), None)? {
+    match knock(&contacts, hidden_from, &DirectoryKeys::default(), reporter.identity.clone(), None)? {
         Ok(()) if is_hers => return Err(in_use(", and you have joined with this invitation").into()),
         Ok(()) => reporter.start_from(&contacts, forgets)?,
         Err(Refusal::Dismissed(Dismissal::NotEnrolled)) if is_hers => {
-            redeem(&reporter.identity, invitation, &contacts, hidden_from, &[])?
+            redeem(&reporter.identity, invitation, &contacts, hidden_from, &DirectoryKeys::default())?
         }
         Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => return Err(in_use(" by a key that is not enrolled").into()),
         Err(silence @ Refusal::NoRelayAnswers) if doors.is_some() && !is_hers => {
@@ -163,7 +164,7 @@ fn redeem(
     invitation: &Invitation,
     contacts: &Contacts,
     hidden_from: Option<&Hiding>,
-    sign_keys: &[PublicKey],
+    sign_keys: &DirectoryKeys,
 ) -> anyhow::Result<()> {
     let guest = invitation.identity();
     let redemption = Redemption::new(identity, &guest.public());

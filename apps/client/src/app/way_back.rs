@@ -3,10 +3,10 @@
 use std::fs::File;
 use std::time::{Duration, SystemTime};
 
-use alibi_base::PublicKey;
 use alibi_net::clock;
 use alibi_net::udp::{Inbox, Outbox, Socket};
 use alibi_protocol::{Contacts, signpost};
+use alibi_records::DirectoryKeys;
 use alibi_records::snapshot::Entry;
 use anyhow::ensure;
 
@@ -26,11 +26,7 @@ const ROUNDS: usize = 30;
 const AWAY: Duration = Duration::from_secs(24 * 3600);
 
 /// The same contacts with new volunteers and instances. It is the only thing that sends to a landmark, so ask her first.
-pub fn find_hosts(
-    contacts: &Contacts,
-    hidden_from: Option<&Hiding>,
-    snapshot_keys: &[PublicKey],
-) -> anyhow::Result<Contacts> {
+pub fn find_hosts(contacts: &Contacts, hidden_from: Option<&Hiding>, keys: &DirectoryKeys) -> anyhow::Result<Contacts> {
     ensure!(!contacts.landmarks.is_empty(), "no landmark is known; ask the operator for a new invitation");
     let mut allowed = outside(hidden_from.map(|hiding| &hiding.policy), contacts.landmarks.iter().copied());
     if allowed.is_empty() && hidden_from.is_some_and(|hiding| hiding.yields) {
@@ -60,7 +56,7 @@ pub fn find_hosts(
             socket.receive(&mut inbox, Some(clock::until(until)))?;
             let answers =
                 inbox.datagrams().inspect(|datagram| is_answered |= signpost::is_answer(datagram.bytes, nonce));
-            for entry in answers.filter_map(|datagram| signpost::read(datagram.bytes, nonce, snapshot_keys)) {
+            for entry in answers.filter_map(|datagram| signpost::read(datagram.bytes, nonce, keys)) {
                 entries.retain(|known| known.key != entry.key);
                 entries.push(entry);
             }
@@ -94,14 +90,20 @@ impl Reporter {
     /// Runs [`find_hosts`], and keeps what it finds before what she knew.
     pub fn find_hosts(&self, hidden_from: Option<&Hiding>) -> anyhow::Result<()> {
         let known = self.all_contacts()?;
-        let found = find_hosts(&known, hidden_from, &self.network.snapshot_keys)?;
+        let found = find_hosts(&known, hidden_from, &(&self.network).into())?;
         let mut are_all = false;
         if let Some(doors) = self.doors_beside(&found, hidden_from)? {
             // Any of these rules her consent out, however long dead. Silence shows that they are only between two answers.
-            let knocked = knock(&found.clone().before(&doors), hidden_from, &[], self.identity.clone(), None)?;
+            let knocked = knock(
+                &found.clone().before(&doors),
+                hidden_from,
+                &DirectoryKeys::default(),
+                self.identity.clone(),
+                None,
+            )?;
             are_all = knocked == Err(Refusal::NoRelayAnswers);
             if are_all {
-                find_hosts(&known, hidden_from, &self.network.snapshot_keys)?;
+                find_hosts(&known, hidden_from, &(&self.network).into())?;
             }
         }
         // The landmark may be cut off from the directory, and know less than she does.

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::{Identity, PublicKey};
+use alibi_base::Identity;
 use alibi_net::clock;
 use alibi_net::tcp::{self, Heard};
 use alibi_net::udp::Socket;
 use alibi_protocol::{Contacts, Redemption};
+use alibi_records::DirectoryKeys;
 use anyhow::Context;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -25,7 +26,7 @@ const PATIENCE: Duration = Duration::from_secs(12);
 pub fn knock(
     contacts: &Contacts,
     hidden_from: Option<&Hiding>,
-    snapshot_keys: &[PublicKey],
+    keys: &DirectoryKeys,
     identity: Identity,
     redemption: Option<Redemption>,
 ) -> anyhow::Result<Result<(), Refusal>> {
@@ -42,7 +43,7 @@ pub fn knock(
         ipv6_only,
         clock::now() + PATIENCE,
     );
-    let shared = &mut DriverState::new(snapshot_keys.to_vec(), StdRng::from_os_rng());
+    let shared = &mut DriverState::new(keys.clone(), StdRng::from_os_rng());
     shared.has_tcp = tcp::is_carried();
     loop {
         let now = clock::now();

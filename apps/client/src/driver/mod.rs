@@ -66,6 +66,8 @@ pub struct Driver {
     storing: VecDeque<(u64, ClientId, u64)>,
     /// Of the clients that tell of them.
     keeping: Keeping,
+    /// Whose `network.toml` gets the keys that its clients follow, and how many changes of those it has got.
+    home: Option<(Home, usize)>,
 }
 
 struct Seat {
@@ -127,7 +129,7 @@ impl Driver {
     pub fn open(network: Network, folder: &Path, socket: Socket) -> anyhow::Result<Self> {
         let waker = socket.waker()?;
         let (store, kept) = Store::open(folder, move || waker.wake())?;
-        let mut shared = DriverState::new(network.snapshot_keys, StdRng::from_os_rng());
+        let mut shared = DriverState::new(&network, StdRng::from_os_rng());
         (shared.store_failing, shared.has_tcp) = (true, tcp::is_carried());
         Ok(Self {
             transport: Transport::new(socket)?,
@@ -143,6 +145,7 @@ impl Driver {
             looked: None,
             storing: VecDeque::new(),
             keeping: Keeping::default(),
+            home: None,
         })
     }
 
@@ -180,6 +183,7 @@ impl Driver {
             self.store.write(key, Slot::Run(count.id()), Some(count.encode()), true);
             self.kept.entry(key).or_default().insert(Slot::Run(count.id()), count.encode());
         }
+        self.home = Some((home.clone(), 0));
         let client = self.add(profile);
         let seat = &mut self.seats[client.0 as usize];
         (seat.tells_of_kept, seat.will) = (true, Some(Will::new(counts)));
@@ -346,8 +350,18 @@ impl Driver {
             self.turn(client);
         }
         self.transport.send(&mut self.shared);
+        self.keep_keys();
         self.events.drain(..).for_each(|(client, at, event)| tell(client, at, event));
         Ok(())
+    }
+
+    /// So that her later commands believe no retired key either. If that fails, the next one follows the change again.
+    fn keep_keys(&mut self) {
+        let followed = self.shared.keys().followed();
+        if let Some((home, kept)) = self.home.as_mut().filter(|(_, kept)| *kept < followed.len()) {
+            *kept = followed.len();
+            Network::of(home).map(|file| file.following(followed).keep_keys_in(home)).ok();
+        }
     }
 
     fn receive(&mut self, wait: Duration) -> io::Result<()> {

@@ -163,6 +163,9 @@ impl Core {
             Down::NoLease { nonce } if self.calls.asked == Some((id, nonce)) => {}
             Down::ComeBack { .. } if self.calls.asked.is_some_and(|(via, _)| via == id) => {}
             Down::Lease(lease) => self.take_lease(id, &lease, turn),
+            Down::Successions(later, head) if turn.shared.heads.verify_after(&later, &head).is_some() => {
+                self.renewal.ask_again()
+            }
             Down::ComeBack { after_ms } => {
                 let at = turn.back_off(Duration::from_millis(after_ms.into()), 0, Duration::MAX);
                 self.renewal.come_back(at);

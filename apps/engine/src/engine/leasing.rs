@@ -98,6 +98,9 @@ impl Core {
 
     pub(super) fn take_lease(&mut self, via: LinkId, lease: &Lease, turn: &mut Turn) {
         if !self.renewal.answered(&mut self.leases, lease, turn) {
+            if let (Refusal::UnknownSigner, Some(known)) = (self.renewal.trouble(), turn.shared.keys().operator()) {
+                self.circuits[via].say(&Up::Successions(known), turn.now);
+            }
             return;
         }
         match Duration::from_millis(lease.read_age_ms.into()) < FAILING_READ {

@@ -133,7 +133,11 @@ impl Session {
             }
         }
         if !folder.has_keys_in_use() {
-            tell(folder.put_back_keys()?);
+            tell(
+                "This folder lacks the signing keys in use, so these replicas keep retired ones, which reporters refuse. Once \
+                 they run, run `alibi admin change-keys`."
+                    .into(),
+            );
         }
         let mut moves = Vec::new();
         for copy in &copies {

@@ -32,6 +32,8 @@ use crate::{Folder, Session};
 const TIMEOUT: Duration = Duration::from_secs(3);
 const CLOSED: &str = "it may have lost orders, and admits nobody: compare `alibi admin members` with what you ordered, \
                       repeat what it lacks, and run `alibi admin confirm-members`";
+const RETIRED: &str = "it signs with a retired key, which reporters refuse: copy network.toml and signing.key to its hosts \
+                       and restart them, or run `alibi admin change-keys`";
 
 /// What the network is doing, and what needs the operator.
 #[derive(Default, Serialize)]
@@ -125,6 +127,10 @@ impl Session {
         let closed = self.directory.is_closed().await?.then(|| Cause::DirectoryClosed.of("the directory", CLOSED));
         let mut problems: Vec<_> =
             closed.into_iter().chain(strays.keys().map(forgotten)).chain(self.unwitnessed(&groups).await).collect();
+        let is_by = |keys| view.head.is_some_and(|head| head.verify(keys).is_ok());
+        if !is_by(self.folder.network.snapshot_keys_in_force()) && is_by(&self.folder.network.snapshot_keys) {
+            problems.push(Cause::KeyRetired.of("the directory", RETIRED));
+        }
         let unsigned = newly_signed(&view.roster, &self.folder.home().identity()?).next().is_some();
         let mut notes = Vec::from_iter(
             unsigned.then(|| "some editors get no items until you run `alibi admin sign-editors`".into()),

@@ -50,13 +50,16 @@ pub struct Verify {
     /// How many of those cosigners are enough [default: all]
     #[arg(long, value_name = "NUMBER", requires = "cosigner")]
     cosigners_needed: Option<usize>,
-    /// Take the word of a key of the log's that has been retired, because you have had the file since before then
+    /// Take the word of a key that has been retired, because you have had the file since before then
     #[arg(long)]
     trust_retired: bool,
 }
 
 const RETIRED: &str =
     "The log's key that signed this has since been retired, and whoever has it could have forged this.";
+
+const RETIRED_LIST: &str = "the key that signed it has since been retired, so it may be forged. An editor's next audit or \
+    fetch writes a new list. If you have had this very file since before the change of keys, add --trust-retired";
 
 pub const NOT_TRUSTED: &str = "It FAILS, since only a retired key vouches for it. An editor's next audit or fetch gets the \
     present key's word. If you have had this very file since before the change of keys, add --trust-retired.";
@@ -75,15 +78,24 @@ impl Verify {
         let given = Vec::from_iter(self.item_files.into_iter().map(|path| Given { path, listed_as: listed.next() }));
         let cosigners = Cosigners::new(self.cosigner, self.cosigners_needed)?;
         let network = self.network.as_deref().map(Network::read).transpose()?;
-        let trust = match self.fingerprint {
-            Some(fingerprint) => Trust::Fingerprint(fingerprint, network),
-            None => Trust::Network(network.expect("clap needs one")),
-        };
         let open = |path: &Path| File::open(path).map(BufReader::new).map_err(|why| files::blame(path, why));
         let read_permit = |path| LaterPermit::read(open(path)?).map_err(|why| files::blame(path, why));
         let later = self.permit_from.as_deref().map(read_permit).transpose()?;
         let beside = self.network.as_deref().map(Disowned::path_beside).filter(|path| path.exists());
-        let disowned: Option<Disowned> = self.disowned.or(beside).as_deref().map(files::read_toml).transpose()?;
+        let list = self.disowned.or(beside);
+        let disowned: Option<Disowned> = list.as_deref().map(files::read_toml).transpose()?;
+        if let (Some(path), Some(list), Some(network)) = (&list, &disowned, &network)
+            && !self.trust_retired
+            && !network.retired.is_empty()
+            && list.is_of(network)
+            && !list.is_in_force(network)
+        {
+            return Err(files::blame(path, RETIRED_LIST).into());
+        }
+        let trust = match self.fingerprint {
+            Some(fingerprint) => Trust::Fingerprint(fingerprint, network),
+            None => Trust::Network(network.expect("clap needs one")),
+        };
         // It may be a pipe, which can be read only once.
         let (mut rest, mut start) = (open(&self.file)?, Vec::new());
         (&mut rest).take(LONGEST_CERTIFICATE).read_to_end(&mut start).map_err(|why| files::blame(&self.file, why))?;

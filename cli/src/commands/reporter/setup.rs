@@ -115,7 +115,7 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
         invitation.contacts = alibi_client::find_hosts(
             &invitation.contacts,
             change(&saved)?.hidden_from().as_ref(),
-            &invitation.network.snapshot_keys,
+            &(&invitation.network).into(),
         )?;
         joined = alibi_client::join_anew(home, key, &invitation, old_relays, change, set_up);
     }

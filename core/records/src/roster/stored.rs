@@ -7,7 +7,7 @@ use alibi_proof::Disc;
 use serde::{Deserialize, Serialize};
 
 use crate::receipts::Day;
-use crate::succession::NewLogKey;
+use crate::succession::NewKeys;
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -27,7 +27,7 @@ pub enum Role {
     Disowned { from: Day },
     SignedEditor { stories: Option<Vec<String>>, signatures: Vec<Signature> },
     Spare { editor: PublicKey, stories: Option<Vec<String>>, signature: Signature, is_apart: bool },
-    Operator { after: PublicKey, log: NewLogKey, signature: Signature },
+    Operator { after: PublicKey, keys: NewKeys, signature: Signature },
 }
 
 impl From<super::Role> for Role {
@@ -48,7 +48,7 @@ impl From<super::Role> for Role {
             super::Role::Spare { editor, stories, signature, is_apart } => {
                 Self::Spare { editor, stories, signature, is_apart }
             }
-            super::Role::Operator { after, log, signature } => Self::Operator { after, log, signature },
+            super::Role::Operator { after, keys, signature } => Self::Operator { after, keys, signature },
             super::Role::Banned => Self::Banned,
             super::Role::Disowned { from } => Self::Disowned { from },
         }
@@ -73,7 +73,7 @@ impl From<Role> for super::Role {
             Role::Spare { editor, stories, signature, is_apart } => {
                 Self::Spare { editor, stories, signature, is_apart }
             }
-            Role::Operator { after, log, signature } => Self::Operator { after, log, signature },
+            Role::Operator { after, keys, signature } => Self::Operator { after, keys, signature },
             Role::Banned => Self::Banned,
             Role::Disowned { from } => Self::Disowned { from },
         }

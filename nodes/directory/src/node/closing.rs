@@ -6,7 +6,6 @@ use alibi_replica::Unavailable;
 
 use super::Server;
 use crate::Bookmark;
-use crate::admissions::live_keys;
 use crate::calls::{Compare, Show};
 use crate::state::closing_above;
 
@@ -37,7 +36,7 @@ impl Server {
 
     /// A key that was changed for having leaked closes nothing.
     pub(super) async fn heed(self, caller: PublicKey, Show(signed): Show) -> Result<(), Unavailable> {
-        if signed.verify(live_keys(&self.network.snapshot_keys)).is_ok()
+        if signed.verify(self.keys().snapshot_keys_in_force()).is_ok()
             && !self.replica.local(|state| state.is_closed)?
             && self.has_lost(signed.head.id()).await?
         {

@@ -26,12 +26,10 @@ impl Server {
     pub(super) fn serve_disowned(&self) {
         self.serve(Callers::Replicas, |_, _, Time| async { Ok(alibi_net::clock::wall()) });
         self.serve(Callers::Judges, |server, _, GetDisowned| async move {
-            let as_of = server.time_of_a_majority().await?;
+            let (as_of, key) = (server.time_of_a_majority().await?, server.signing_key());
             server
                 .replica
-                .read_witnessed(|state| {
-                    Disowned::sign(&server.signing_key, as_of, state.view.position, &state.view.roster)
-                })
+                .read_witnessed(|state| Disowned::sign(&key, as_of, state.view.position, &state.view.roster))
                 .await
         });
     }

@@ -24,9 +24,10 @@ impl Server {
         let find = |state: &State| Vec::from_iter(call.keys.iter().map(|key| state.reporters.table().get(key)));
         let (era, members) =
             self.tell(|state| self.if_open(state, &caller, (state.view.revocations.era(), find(state)))).await??;
+        let signing_key = self.signing_key();
         let enrolment = move |Member { key, name, role }| Enrolment {
             name,
-            admission: (role == Role::Client).then(|| Admission::issue(&key, era, &self.signing_key)),
+            admission: (role == Role::Client).then(|| Admission::issue(&key, era, &signing_key)),
         };
         let sign = move || members.into_iter().map(|member| member.map(&enrolment)).collect();
         spawn_blocking(sign).await.or(Err(Unavailable::CatchingUp))

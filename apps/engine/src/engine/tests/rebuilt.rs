@@ -22,7 +22,7 @@ fn rebuild(sim: &mut Sim) -> Vec<u8> {
 
 fn sign(sim: &Sim, snapshot: u64) -> Vec<u8> {
     let (head, anchors) = sim.bureau.head(snapshot);
-    signpost::bureau_sign(head, &anchors, 0).unwrap()
+    signpost::bureau_sign(head, None, &anchors, 0).unwrap()
 }
 
 /// Whether anything reaches the new instance while she tries to send.
@@ -151,7 +151,7 @@ fn a_revoked_instance_that_still_answers_does_not_keep_her_from_the_new_one() {
         let new = sim.run_beside(keys);
         new.listed.remove(ENDPOINT);
         let (head, anchors) = new.head(new.snapshot);
-        sim.signs = (0..RELAYS).map(|relay| (relay, signpost::bureau_sign(head, &anchors, 0).unwrap())).collect();
+        sim.signs = (0..RELAYS).map(|relay| (relay, signpost::bureau_sign(head, None, &anchors, 0).unwrap())).collect();
         sim.bureau.listed.pop();
         (sim.bureau.snapshot, sim.bureau.cut_off_since) = (sim.bureau.snapshot - 1, Some(sim.now));
         if restarts {

@@ -77,7 +77,7 @@ impl Directions {
     fn check_answers(&mut self, turn: &mut Turn) {
         for guide in &mut self.guides {
             let Step::Answered(sign) = &guide.step else { continue };
-            let read = signpost::read_bureau(sign, |head| turn.shared.heads.verify(head));
+            let read = signpost::read_bureau(sign, |after, head| turn.shared.heads.verify_after(after, head));
             guide.snapshot = read.as_ref().map(|(number, _)| *number).or(guide.snapshot);
             guide.step = read.map_or(Step::Idle, |(_, bureau)| Step::Names(bureau));
         }
