@@ -83,7 +83,7 @@ pub fn was_delayed_since(then: Instant) -> bool {
 
 /// Runs a reporter's command that must succeed, and again while it fails on a machine that is seen to stall. Returns the
 /// last try, and how many of the others may have sent something.
-pub(super) fn outlast(mut run: impl FnMut() -> Ran) -> (Ran, usize) {
+pub fn outlast(mut run: impl FnMut() -> Ran) -> (Ran, usize) {
     let (first, mut sent) = (Instant::now(), 0);
     loop {
         let (began, ran) = (Instant::now(), run());

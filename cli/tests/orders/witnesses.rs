@@ -5,7 +5,7 @@ use std::process::Command;
 
 use serde_json::Value;
 
-use crate::common::{LOG_PORTS, Network, WITNESS, eventually};
+use crate::common::{LOG_PORTS, Network, WITNESS, eventually, stalls};
 
 #[test]
 fn a_trial_networks_witness_is_joined_by_three_and_one_that_lost_its_disk_is_replaced() {
@@ -175,6 +175,21 @@ fn a_second_replacement_waits_for_the_first_and_a_second_try_replaces_nothing() 
     // Once she has been told, the same words are a new order.
     network.say(&format!("{first} 0")).fails(1, "has not joined");
     assert_ne!(network.key_in(network.home_of(WITNESS)), key);
+}
+
+#[test]
+fn the_first_status_after_a_replacement_in_place_calls_no_witness_cut_off() {
+    let mut network = Network::start();
+    network.grow_witnesses();
+    network.kill(WITNESS);
+    // So the endpoint gets no new file.
+    let (copy, address) = (network.copy_folder(), network.address(7910));
+    let replace = format!("admin replace-witness {address} --new {address} --home {copy} --wait-s");
+    let told = network.say(&format!("{replace} 0")).out;
+    network.spawn(WITNESS, &["witness", "--home", told.lines().find_map(|line| line.strip_prefix("  ")).unwrap()]);
+    network.say(&format!("{replace} 60")).ok();
+    let status = stalls::outlast(|| network.say(&format!("status --home {copy}"))).0;
+    assert!(status.out.contains("3 of 4") && !status.out.contains(&format!("{address}: cut off")), "{status:?}");
 }
 
 #[test]

@@ -56,11 +56,12 @@ impl Examinee {
         let of_directory = Vec::from_iter(self.backend.replicas.read().iter().map(DirectoryReplica::peer));
         let shards = 0..roster.log_shards();
         let replicas = shards.clone().flat_map(|shard| roster.log_replicas(shard)).chain(of_directory);
-        let others = replicas.chain(roster.planners()).chain(self.backend.witnesses.set().members);
-        let (read, shards, unreached, inbox_down, stores, noted) = tokio::join!(
+        let others = replicas.chain(roster.planners());
+        let (read, shards, unreached, (_, witnesses), inbox_down, stores, noted) = tokio::join!(
             timeout(Examine::TRYING, directory.refresh()),
             join_all(shards.map(|shard| log.try_saving(shard, Examine::TRYING))),
             self.backend.unreached(others.collect()),
+            self.backend.unreached_witnesses(),
             inboxes::any_is_down(&self.services, Examine::TRYING),
             timeout(Examine::TRYING, search.clone()),
             timeout(Examine::TRYING, self.backend.stored.try_noting()),
@@ -74,7 +75,7 @@ impl Examinee {
             stores: stores.ok(),
             is_lossy: self.backend.ailments.is_lossy(),
             flood_per_s: self.backend.failed_setups.lock().flood_per_s(clock::now()),
-            unreached,
+            unreached: [unreached, witnesses].concat(),
         };
         (checkup, search)
     }

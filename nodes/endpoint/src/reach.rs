@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use alibi_base::Peer;
 use alibi_records::receipts::NotSaved;
+use alibi_records::witness::{GroupName, WitnessSet};
 use alibi_rpc::{Error, GetRelease};
 use futures_util::future::join_all;
 
@@ -23,10 +24,21 @@ impl Backend {
         join_all(Vec::from_iter(peers.into_iter().map(unreached))).await.into_iter().flatten().collect()
     }
 
+    /// Of the set in force. An idle endpoint has not heard of a change, and a new witness may have an old one's address.
+    pub async fn unreached_witnesses(&self) -> (WitnessSet, Vec<SocketAddr>) {
+        let known = self.witnesses.set();
+        let read = self.witnesses.read(GroupName::Directory, PING_TIMEOUT);
+        let (unreached, _) = tokio::join!(self.unreached(known.members.clone()), read);
+        match self.witnesses.set() {
+            set if set.members == known.members => (set, unreached),
+            set => (set.clone(), self.unreached(set.members).await),
+        }
+    }
+
     /// Without a quorum of them, no file gets a verdict.
     pub async fn lacks_witnesses(&self) -> bool {
-        let set = self.witnesses.set();
-        set.members.len() - self.unreached(set.members.clone()).await.len() < set.quorum()
+        let (set, unreached) = self.unreached_witnesses().await;
+        set.members.len() - unreached.len() < set.quorum()
     }
 
     /// A log that is only slow or electing a leader does not count, since all its replicas answer.
