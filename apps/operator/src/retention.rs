@@ -73,6 +73,7 @@ impl Retention<'_> {
         let unconverted = (0..self.shards.len()).filter(|shard| !all.has_converted(*shard as u16));
         let legacies = try_join_all(unconverted.map(|shard| self.call(shard, &GetLegacy))).await?;
         if !legacies.is_empty() {
+            folder.record(|orders| legacies.iter().for_each(|shard| orders.released.note_forked_prunings(shard)))?;
             let (finished, today) = (folder.finished_prunes()?, Day::of(SystemTime::now()));
             let (mut followed, mut most) = (Vec::new(), MOST_FOLLOWED_BY_CONVERTED);
             for hold in orders.released.dated_holds(&legacies, &finished) {

@@ -48,9 +48,10 @@ impl Log {
         let saved_again = BTreeSet::from_iter(saved_again.map(|segment| segment.day));
         let pruning = |record: Pruned| {
             let day = Filter { from: Some(record.day), to: Some(record.day), ..Filter::default() };
-            // Some of a segment's receipts may live on in one that was saved again.
-            let forked = saved_again.contains(&record.day) || self.losses().any(|loss| loss.touches(&day));
-            Pruning { record, forked, branches: BTreeSet::new() }
+            // Some of a segment's receipts may live on in one that was saved again, so that vouches for no copy.
+            let (lives_on, is_lost) = (saved_again.contains(&record.day), self.losses().any(|loss| loss.touches(&day)));
+            let branches = self.branches().filter(|_| is_lost && !lives_on).collect();
+            Pruning { record, forked: lives_on || is_lost, branches }
         };
         let pruned = segments.clone().filter_map(|segment| segment.pruning(shard)).map(pruning).collect();
         Legacy {
@@ -135,12 +136,10 @@ impl Log {
 
     /// The same, if the log that was pruned had had these `branches`, and so all of this copy's segment.
     pub(super) fn prune_shared(&mut self, gone: &Pruned, branches: &[Branch]) -> io::Result<()> {
-        let own =
-            self.state.lineage.sources.iter().copied().chain(self.name().map(|name| Branch { name, leaves: u64::MAX }));
         let shared = |own: Branch| {
             branches.iter().filter(move |it| it.name == own.name).map(move |it| it.leaves.min(own.leaves))
         };
-        let shared = own.flat_map(shared).max().unwrap_or(0);
+        let shared = self.branches().flat_map(shared).max().unwrap_or(0);
         let is_shared = self.still_has(gone).is_some_and(|number| self.state.segments[number].leaves.end <= shared);
         if is_shared { self.prune_again(gone) } else { Ok(()) }
     }
@@ -186,6 +185,11 @@ impl Log {
         attempts.into_iter().for_each(|attempt| items::note(&self.files, attempt, start));
         self.push_sealed(segment.clone(), &tiles);
         if is_brought { self.recent.add(&self.files, &segment) } else { Ok(()) }
+    }
+
+    /// All that this log is sure to have had.
+    fn branches(&self) -> impl Iterator<Item = Branch> {
+        self.state.lineage.sources.iter().copied().chain(self.name().map(|name| Branch { name, leaves: u64::MAX }))
     }
 
     /// A log that had lost nothing needed none drawn.

@@ -102,8 +102,18 @@ impl Orders {
                 *own = theirs.clone();
             }
         }
+        self.add_prunings(&other.pruned);
+    }
+
+    /// Takes those that another copy of her folder may have ordered on a day with a loss. No entry can say which history's
+    /// segment such a one took, so a restore needs them.
+    pub fn note_forked_prunings(&mut self, shard: &Legacy) {
+        self.add_prunings(shard.orders.pruned.iter().filter(|it| !it.branches.is_empty()));
+    }
+
+    fn add_prunings<'a>(&mut self, others: impl IntoIterator<Item = &'a Pruning>) {
         let mut pruned = BTreeMap::new();
-        for it in self.pruned.iter().chain(&other.pruned) {
+        for it in std::mem::take(&mut self.pruned).into_iter().chain(others.into_iter().cloned()) {
             let which = (it.record.shard, it.record.leaves.start, it.record.day);
             // A restore that came after the pruning forked nothing that it took.
             pruned.entry(which).or_insert_with(|| it.clone()).forked &= it.forked;

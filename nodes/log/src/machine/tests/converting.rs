@@ -141,6 +141,7 @@ fn a_hold_with_only_dates_keeps_of_another_historys_pruned_days_only_its_own_and
 fn pruned_on_a_day_with_a_loss_and_held_later() -> (World, Log) {
     let mut log = blank();
     restore_as_released(&mut log);
+    log.apply(Command::Name(7)).unwrap();
     released(&mut log, &[(1, &[1])]);
     let copy = copy_of(&log);
     delete_days(&mut log, &[1]);
@@ -155,13 +156,20 @@ fn a_salvage_under_a_later_hold_brings_back_no_segment_that_release_0_8_deleted(
     assert_eq!((world.salvage(&copy), world.left()), (0, vec![]));
 }
 
-/// Only the operator's folder can tell that copy from one of another history, whose receipts release 0.8 would have kept.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_restore_under_a_later_hold_brings_back_nothing_that_release_0_8_pruned_from_another_folder() {
+fn a_restore_under_a_later_hold_brings_back_nothing_that_release_0_8_pruned_from_another_folder() {
     let (mut world, copy) = pruned_on_a_day_with_a_loss_and_held_later();
-    world.restore(&copy);
-    assert_eq!(world.left(), [], "a known issue");
+    let (mut folder, mut other_history) = (Orders::default(), blank());
+    folder.note_forked_prunings(&world.log.get_mut().legacy(0));
+    restore_as_released(&mut other_history);
+    other_history.apply(Command::Name(8)).unwrap();
+    released(&mut other_history, &[(1, &[1])]);
+    // That release would have kept what it had never seen.
+    for (mut copy, left) in [(copy, vec![]), (other_history, vec![(1, 1)])] {
+        copy.released_deletions(&folder, 0).into_iter().for_each(|command| drop(copy.apply(command).unwrap()));
+        world.restore(&copy);
+        assert_eq!(world.left(), left);
+    }
 }
 
 /// That release named what it kept by days and leaves alone.
