@@ -87,7 +87,7 @@ fn status_fails_once_a_proved_disc_has_kept_a_reporter_from_sending() {
     network.boot("endpoint-7400");
     eventually("she is refused", || {
         let ran = network.run(&["send", "--home", "ana", "--service", "echo", "--never", "IN", "hello"]);
-        if ran.err.contains("has not been surveyed since it rebooted") { Ok(()) } else { Err(ran) }
+        if ran.err.contains("has not been surveyed since a reboot") { Ok(()) } else { Err(ran) }
     });
     assert!(status(&network)["problems"].to_string().contains("resurvey"));
     network.run(&["status"]).fails(1, "too wide for some policies");

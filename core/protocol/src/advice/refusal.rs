@@ -204,7 +204,8 @@ impl fmt::Display for Cause {
             }
             Self::UnsurveyedEndpoint => write!(
                 out,
-                "that bureau has not been surveyed since it rebooted, so its place is too uncertain for this policy"
+                "that bureau has not been surveyed since a reboot, or a restore of the directory, so its place is too \
+                 uncertain for this policy"
             ),
             Self::Unplaced => write!(out, "no relay answered your pings, so the planner cannot tell where you are"),
             Self::TooFewRelays => write!(out, "the network has too few usable relays of different operators"),
