@@ -1,4 +1,4 @@
-//! Whether a story is still hers when an item of it is opened.
+//! What the directory says of an item as it is opened: whether its story is still hers, and who its sender is.
 //!
 //! The directory checks each read. But many items are on their way at once, and may wait in a paused program for any time.
 
@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use alibi_log::Shards;
 use alibi_protocol::mail::Failure;
+use alibi_records::masthead::{Masthead, SignedMasthead};
 use alibi_records::roster::Member;
 
 use crate::desk::newsroom;
@@ -54,6 +55,15 @@ impl Entitlement {
                 None => self.renew().await?,
             }
         }
+    }
+
+    /// The masthead's name, unless only a retired key vouches for that and the directory has another.
+    pub async fn sender(&self, signed: &SignedMasthead, masthead: &Masthead) -> anyhow::Result<String> {
+        let mut present = None;
+        if !signed.is_by_key_in_force(self.shards.network()) {
+            present = newsroom(&self.shards, vec![masthead.reporter]).await?.reporters.remove(&masthead.reporter);
+        }
+        Ok(present.unwrap_or_else(|| masthead.name.clone()))
     }
 
     fn by_word<T>(&self, read: impl FnOnce(&Word, Duration) -> Option<T>) -> Option<T> {

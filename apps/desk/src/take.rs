@@ -164,7 +164,7 @@ impl Taker {
         let item = Item {
             id,
             story: contents.statement.story.clone(),
-            sender: masthead.name.clone(),
+            sender: Handle::current().block_on(self.entitlement.sender(&heading.masthead, masthead))?,
             sender_key: masthead.reporter,
             bureau,
             written_ms: contents.written_ms,

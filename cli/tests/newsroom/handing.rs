@@ -201,6 +201,24 @@ fn items_and_replies_go_after_a_change_of_keys_to_people_who_have_either_file() 
     }
 }
 
+/// The new name stands for the true one, and the item's for one that a former operator has signed for her.
+#[test]
+fn an_item_whose_masthead_a_retired_key_has_signed_is_shown_under_the_name_that_the_directory_has() {
+    let room = Newsroom::start();
+    let item = room.seal("--message news");
+    room.tend_outbox();
+    room.run("admin change-keys").ok();
+    let [folder, ana] = ["alibi-network", "ana"].map(|name| alibi_base::Home::new(room.path(name)));
+    let (network, key) = (alibi_records::Network::of(&folder).unwrap(), ana.identity().unwrap().public());
+    let renamed = alibi_records::roster::Member { key, name: "mole".into(), role: alibi_records::roster::Role::Client };
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let node = alibi_rpc::Node::caller(&folder.identity().unwrap(), network.directory[0].address).unwrap();
+        alibi_directory::Admin::new(&node, &network).enrol(vec![renamed]).await.unwrap();
+    });
+    room.fetch_all("edna");
+    assert!(fs::read_to_string(room.path(&format!("edna-items/{item}/item.json"))).unwrap().contains("\"mole\""));
+}
+
 #[test]
 fn a_kept_item_goes_again_if_its_bureau_loses_it_but_not_if_that_removes_it() {
     let room = Newsroom::start();

@@ -106,6 +106,11 @@ impl Masthead {
 }
 
 impl SignedMasthead {
+    /// Whoever has a retired key can give a reporter any name.
+    pub fn is_by_key_in_force(&self, network: &Network) -> bool {
+        network.snapshot_keys_in_force().iter().any(|key| key.verifies(MASTHEAD, &codec::encode(&self.0), &self.1))
+    }
+
     /// The masthead, if this network's directory gave it to this reporter for this story, and its operator signed every card.
     pub fn verify(&self, network: &Network, reporter: &PublicKey, story: &str) -> Option<&Masthead> {
         let (Self(masthead, signature), text) = (self, codec::encode(&self.0));
