@@ -29,6 +29,10 @@ const CONTENTS: &str = "backup.toml";
 pub(crate) const ARCHIVE: &str = "archive";
 const SIGNED: &str = "alibi contents of a backup 1";
 const CHANGED: &str = "is not as `alibi admin backup` left it";
+/// Has the marks of the sealed backups.
+const MARKS: &str = "backups";
+/// Is among those if no earlier release ever ran this network.
+const ALWAYS_SEALED: &str = "always-sealed";
 const LOCK: &str = "lock";
 const CLOCK_TIME: Duration = Duration::from_secs(3);
 
@@ -87,12 +91,25 @@ impl Folder {
     /// Is there once this folder has sealed a backup at that place, with that key of the operator's.
     fn mark_of_backup(&self, backup: &Path, key: &PublicKey) -> io::Result<PathBuf> {
         let place = Hash::of_parts(&[backup.canonicalize()?.as_os_str().as_encoded_bytes()]);
-        Ok(self.home().path().join(format!("backups/{place:.32}-{key:.16}")))
+        Ok(self.home().path().join(format!("{MARKS}/{place:.32}-{key:.16}")))
+    }
+
+    /// For a new network.
+    pub(crate) fn expect_sealed_backups(&self) -> anyhow::Result<()> {
+        let marks = self.home().path().join(MARKS);
+        make_private_folder(&marks)?;
+        Ok(files::write_durably(&marks.join(ALWAYS_SEALED), &[])?)
+    }
+
+    /// Whether this folder has sealed a backup anywhere with one of these keys.
+    fn has_sealed_with(&self, keys: &[PublicKey]) -> bool {
+        let mut marks = self.home().path().join(MARKS).read_dir().into_iter().flatten().flatten();
+        marks.any(|mark| keys.iter().any(|key| mark.file_name().to_string_lossy().ends_with(&format!("-{key:.16}"))))
     }
 
     /// Refuses a source that has been made to look like what no present key vouches for: a replica's folder, or a backup of
     /// an earlier release or of a retired key. Returns what to tell the operator of one of an earlier release.
-    pub(crate) fn check_seal(&self, source: &Path) -> anyhow::Result<Option<String>> {
+    pub(crate) fn check_seal(&self, source: &Path, trust_retired: bool) -> anyhow::Result<Option<String>> {
         let (contents, keys) = (contents_of(source, &self.network)?, self.backup_keys()?);
         let signer = contents.as_ref().and_then(|it| it.signature.and(Some(it.operator)));
         let listed = &self.network.operator_keys;
@@ -104,6 +121,18 @@ impl Folder {
             !later.any(|key| self.mark_of_backup(source, key).is_ok_and(|mark| mark.exists())),
             files::blame(source, why)
         );
+        if contents.is_some() {
+            let was_never_unsigned = self.home().path().join(MARKS).join(ALWAYS_SEALED).exists();
+            let why = "it has no signature, and every backup of this network was given one";
+            ensure!(signer.is_some() || !was_never_unsigned, files::blame(&source.join(CONTENTS), why));
+            // Her backups since a change of keys are elsewhere, and nothing else shows that she meant this one.
+            let is_where_she_made_it =
+                signer.is_some_and(|key| self.mark_of_backup(source, &key).is_ok_and(|mark| mark.exists()));
+            let why = "it passes for a backup from before a change of keys, which any older copy of your folder could have \
+                       forged, and you have made a later one. If you are sure that it is yours, add --trust-retired";
+            let is_superseded = !is_where_she_made_it && self.has_sealed_with(since.get(1..).unwrap_or_default());
+            ensure!(trust_retired || !is_superseded, files::blame(source, why));
+        }
         if let Some(contents @ Contents { signature: Some(signature), operator, .. }) = &contents {
             ensure!(
                 operator.verifies(SIGNED, &contents.text(), signature),

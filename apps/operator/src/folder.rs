@@ -66,6 +66,7 @@ impl Folder {
             folder.network.snapshot_keys.push(snapshot);
             folder.network.log_keys.push(log);
         }
+        folder.expect_sealed_backups()?;
         files::write_toml(&folder.home.network_path(), &folder.network)?;
         Ok(folder)
     }

@@ -196,11 +196,17 @@ pub enum Action {
         /// Have a shard serve without first taking back what its archive has; audits then fail for those days
         #[arg(long)]
         without_archive: bool,
+        /// Take a backup from before a change of keys, although you have made a later one
+        #[arg(long)]
+        trust_retired: bool,
     },
     /// Give the running log the receipts that it lacks, from a backup or an old disk
     Salvage {
         /// A folder that `backup` wrote, or that of a stopped log replica
         source: PathBuf,
+        /// Take a backup from before a change of keys, although you have made a later one
+        #[arg(long)]
+        trust_retired: bool,
     },
     /// Replace your own key, and put new keys in use for signing snapshots and checkpoints
     ChangeKeys {
@@ -404,17 +410,23 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
         Action::Backup { out } => {
             session(folder)?.backup(&out).await?.iter().for_each(|group| println!("Backed up {group}"))
         }
-        Action::Restore { source, group, replace, give_up_lost_orders, without_archive } => {
-            let asked =
-                Restore { source, groups: group, replace, give_up_orders: give_up_lost_orders, without_archive };
+        Action::Restore { source, group, replace, give_up_lost_orders, without_archive, trust_retired } => {
+            let asked = Restore {
+                source,
+                groups: group,
+                replace,
+                give_up_orders: give_up_lost_orders,
+                without_archive,
+                trust_retired,
+            };
             let homes = session(folder)?.restore(&asked, |note| println!("{note}")).await?;
             println!(
                 "The old replicas of these groups now confirm no session and no order. Each group goes on once all of its replicas run, and at least half on these."
             );
             to_start(&homes);
         }
-        Action::Salvage { source } => {
-            session(folder)?.retention().await?.salvage(&source, |note| println!("{note}")).await?
+        Action::Salvage { source, trust_retired } => {
+            session(folder)?.retention().await?.salvage(&source, trust_retired, |note| println!("{note}")).await?
         }
         Action::ChangeKeys { only_spares } => folder.change_keys(only_spares, tell_of_keys).await?,
     }

@@ -225,8 +225,7 @@ fn verify_passes_nothing_that_only_a_retired_key_of_the_log_vouches_for() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_backup_that_was_moved_is_refused_if_its_signature_is_gone() {
+fn a_backup_that_was_moved_is_refused_if_its_signature_is_gone() {
     let mut network = Network::start();
     network.say("admin backup backup").ok();
     fs::rename(network.path("backup"), network.path("moved")).unwrap();
@@ -234,5 +233,17 @@ fn known_issue_a_backup_that_was_moved_is_refused_if_its_signature_is_gone() {
     let contents = fs::read_to_string(&path).unwrap();
     fs::write(path, String::from_iter(contents.split_inclusive('\n').filter(|it| !it.starts_with("signature"))))
         .unwrap();
-    assert_ne!(network.restore_log("moved").code, Some(0), "a known issue");
+    network.restore_log("moved").fails(2, "has no signature");
+}
+
+#[test]
+fn a_backup_that_was_moved_is_refused_if_one_of_a_retired_key_has_taken_its_place() {
+    let mut network = Network::start();
+    let copy = network.copy_folder();
+    network.say(&format!("admin backup moved --home {copy}")).ok();
+    network.say("admin change-keys").ok();
+    network.say("admin backup backup").ok();
+    network.say("admin salvage moved").fails(2, "--trust-retired");
+    network.restore_log("moved").fails(2, "--trust-retired");
+    network.say("admin restore moved --group log-0 --trust-retired").ok();
 }

@@ -54,6 +54,8 @@ pub struct Restore {
     pub give_up_orders: bool,
     /// Have a shard serve at once, without waiting to take back what its archive has.
     pub without_archive: bool,
+    /// Take a backup that only a retired key vouches for, or none, although she has made one since the keys changed.
+    pub trust_retired: bool,
 }
 
 /// A group, and the folder that has its copy. A shard that is newer than the backup has none.
@@ -78,7 +80,7 @@ impl Session {
         let registers = self.registers().await?.groups();
         let is_current = self.learn_of_voters(&registers).await?;
         let (groups, (mut copies, is_backup)) = (self.folder.groups()?, self.folder.copies_in(asked, &registers)?);
-        self.folder.check_seal(&asked.source)?.into_iter().for_each(&tell);
+        self.folder.check_seal(&asked.source, asked.trust_retired)?.into_iter().for_each(&tell);
         for name in &asked.groups {
             let is_known = copies.iter().any(|copy| copy.group.to_string() == *name);
             ensure!(is_known, files::blame(&asked.source, format!("holds no such group as {name:?}")));

@@ -20,10 +20,15 @@ use crate::{Folder, Retention};
 const UNREADABLE: &str = "unreadable";
 
 impl Retention<'_> {
-    /// `source` is as for a restore.
-    pub async fn salvage(&self, source: &Path, mut tell: impl FnMut(String)) -> anyhow::Result<()> {
+    /// The arguments are as for a restore.
+    pub async fn salvage(
+        &self,
+        source: &Path,
+        trust_retired: bool,
+        mut tell: impl FnMut(String),
+    ) -> anyhow::Result<()> {
         let _still = hold_still(source)?;
-        self.session.folder.check_seal(source)?.into_iter().for_each(&mut tell);
+        self.session.folder.check_seal(source, trust_retired)?.into_iter().for_each(&mut tell);
         let (found, mut unread) = (self.salvage_from(source).await?, Vec::new());
         ensure!(!found.is_empty(), files::blame(source, "has no copy of a shard of the log"));
         for (shard, salvaged) in found {
