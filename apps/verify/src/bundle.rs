@@ -3,6 +3,8 @@
 //! Its lines are a [`Header`], the receipts, openings and closing counts, the [`BorderSet`]s that they name, the
 //! [`Summary`] and the [`Seal`]. Each receipt stands by its own evidence. The seal adds the word of whoever made it
 //! that none was left out, and the header's permit shows that she is one of the network's editors.
+//!
+//! A large one has its receipts in [packs](crate::pack), each of which stands for its lines.
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};
@@ -14,10 +16,15 @@ use alibi_records::receipts::{Day, Filter, Permit};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 
-use crate::{NOT_SHOWN, Question, Report, Tolerance};
+use crate::{NOT_SHOWN, Question, Report, Tolerance, pack};
 
 /// The first format has no permit and no tolerance.
-pub const FORMAT: u32 = 2;
+const WITHOUT_PACKS: u32 = 2;
+pub const FORMAT: u32 = 3;
+/// A bundle of so many receipts is small enough to mail, and stays one that any program can read line by line.
+const MOST_UNPACKED: usize = 1_000;
+/// How much waits to be packed, which all cores then share.
+const WAITING_BYTES: usize = 64 << 20;
 const SEAL_PURPOSE: &str = "alibi bundle 1";
 
 #[derive(Serialize, Deserialize)]
@@ -108,39 +115,51 @@ pub struct Bundle<W> {
     out: W,
     chain: Chain,
     borders: BTreeSet<Hash>,
+    /// Until it is known whether there will be packs.
+    header: Option<Header>,
+    /// Each line, and whether it is a receipt.
+    waiting: Vec<(Vec<u8>, bool)>,
+    waiting_bytes: usize,
 }
 
 impl<W: Write> Bundle<W> {
-    pub fn begin(out: W, network: &Network, question: &Question, permit: Permit) -> io::Result<Self> {
-        let mut bundle = Self { out, chain: Chain::START, borders: BTreeSet::new() };
+    pub fn begin(out: W, network: &Network, question: &Question, permit: Permit) -> Self {
         let network = Network { directory: Vec::new(), witnesses: None, ..network.clone() };
-        let Question { scope, policy, tolerance, requires_echo } = question.clone();
-        bundle.write(&Header {
-            bundle: FORMAT,
-            network,
-            scope,
-            policy,
-            tolerance,
-            requires_echo,
-            permit: Some(permit),
-        })?;
-        Ok(bundle)
+        let (Question { scope, policy, tolerance, requires_echo }, permit) = (question.clone(), Some(permit));
+        let header = Some(Header { bundle: FORMAT, network, scope, policy, tolerance, requires_echo, permit });
+        Self { out, chain: Chain::START, borders: BTreeSet::new(), header, waiting: Vec::new(), waiting_bytes: 0 }
     }
 
     /// Adds an exported line, which names this border set.
-    pub fn add(&mut self, line: &[u8], borders: Hash) -> io::Result<()> {
+    pub fn add(&mut self, line: Vec<u8>, is_receipt: bool, borders: Hash) -> io::Result<()> {
         self.borders.insert(borders);
-        self.write_bytes(line)
+        self.waiting_bytes += line.len();
+        self.waiting.push((line, is_receipt));
+        if self.waiting_bytes < WAITING_BYTES { Ok(()) } else { self.write_waiting(FORMAT) }
     }
 
     /// Also returns the bundle's fingerprint.
     pub fn seal(mut self, report: &Report, editor: &Identity) -> io::Result<(W, Hash)> {
+        let is_small = self.header.is_some() && self.waiting.iter().filter(|line| line.1).count() <= MOST_UNPACKED;
+        self.write_waiting(if is_small { WITHOUT_PACKS } else { FORMAT })?;
         for set in std::mem::take(&mut self.borders).into_iter().filter_map(BorderSet::of) {
             self.write(&set)?;
         }
         self.write(&Summary { report: report.clone(), not_shown: NOT_SHOWN.map(String::from).into() })?;
         self.write(&Seal { sealed_by: editor.public(), signature: editor.sign(SEAL_PURPOSE, &self.chain.0.0) })?;
         Ok((self.out, self.chain.hash()))
+    }
+
+    fn write_waiting(&mut self, format: u32) -> io::Result<()> {
+        if let Some(header) = self.header.take() {
+            self.write(&Header { bundle: format, ..header })?;
+        }
+        let (packed, plain): (Vec<_>, Vec<_>) = self.waiting.drain(..).partition(|line| line.1 && format == FORMAT);
+        self.waiting_bytes = 0;
+        plain.iter().try_for_each(|(line, _)| self.write_bytes(line))?;
+        let lines = || packed.iter().map(|(line, _)| &line[..]);
+        let ((), packs) = rayon::join(|| lines().for_each(|line| self.chain.add(line)), || pack::pack(lines()));
+        packs.iter().try_for_each(|pack| writeln!(self.out, "{pack}"))
     }
 
     fn write(&mut self, line: &impl Serialize) -> io::Result<()> {

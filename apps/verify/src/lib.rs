@@ -9,6 +9,7 @@ mod certificate;
 mod contents;
 mod offline;
 mod outcome;
+mod pack;
 mod report;
 mod standing;
 mod tally;

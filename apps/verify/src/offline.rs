@@ -15,7 +15,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::bundle::{self, BorderSet, Chain, Header, Seal, Summary, keys_fingerprint};
 use crate::standing::{Entered, Standing};
-use crate::{Fault, Question, Report, Sealed, Tally, describe_reach, describe_stages};
+use crate::{Fault, Question, Report, Sealed, Tally, describe_reach, describe_stages, pack};
 
 /// The longest line. Only a bundle's border set comes near it.
 const MOST_LINE_BYTES: u64 = 16 << 20;
@@ -118,7 +118,7 @@ pub struct LaterPermit {
 impl LaterPermit {
     /// Reads only the bundle's first line, since a permit stands by the log's signature.
     pub fn read(bundle: impl BufRead) -> Result<Self, BadInput> {
-        let first = Lines { input: bundle, number: 0 }.next()?;
+        let first = Lines::new(bundle).next()?;
         match first.map(|(_, text)| header(&text)) {
             Some(Ok(Some(Header { scope, permit: Some(permit), .. }))) => Ok(Self { scope, permit }),
             _ => Err(BadInput::new("it is not a bundle that has a permit")),
@@ -152,7 +152,7 @@ pub fn verify_with(
     disowned: Option<&Disowned>,
     cosigners: Cosigners,
 ) -> Result<Checked, BadInput> {
-    let mut lines = Lines { input, number: 0 };
+    let mut lines = Lines::new(input);
     let first = lines.next()?.ok_or(BadInput::new("there are no receipts in it"))?;
     let header = match header(&first.1) {
         Ok(header) => header,
@@ -161,6 +161,7 @@ pub fn verify_with(
     if later.is_some() && header.as_ref().is_none_or(|header| header.bundle != 1) {
         return Err(BadInput::new("only a bundle of the first format takes another's permit"));
     }
+    lines.has_packs = header.as_ref().is_some_and(|header| header.bundle == bundle::FORMAT);
     let mut checked = Checked::default();
     let (network, fingerprint) = match (trust, &header) {
         (Trust::Network(network), _) => (network, None),
@@ -267,9 +268,14 @@ fn verify(verifier: &Verifier, some: &[(u64, String)]) -> Vec<Result<Verified, S
 struct Lines<R> {
     input: R,
     number: u64,
+    has_packs: bool,
 }
 
 impl<R: BufRead> Lines<R> {
+    fn new(input: R) -> Self {
+        Self { input, number: 0, has_packs: false }
+    }
+
     /// The next line that is not blank, with its number.
     fn next(&mut self) -> Result<Option<(u64, String)>, BadInput> {
         loop {
@@ -292,10 +298,14 @@ impl<R: BufRead> Lines<R> {
         let mut bytes = 0;
         while bytes < BYTES_AT_ONCE
             && some.len() < LINES_AT_ONCE
-            && let Some(line) = self.next()?
+            && let Some((number, text)) = self.next()?
         {
-            bytes += line.1.len();
-            some.push(line);
+            let unpacked = self.has_packs.then(|| pack::unpack(&text)).flatten();
+            bytes += unpacked.as_ref().unwrap_or(&text).len();
+            match unpacked {
+                Some(lines) => some.extend(lines.lines().map(|text| (number, text.to_owned()))),
+                None => some.push((number, text)),
+            }
         }
         Ok(!some.is_empty())
     }

@@ -132,16 +132,41 @@ async fn a_bundle_verifies_with_the_network_gone_and_only_if_it_is_whole() {
     room.verify(&format!("{good}{}", lines[1]), 1);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_bundle_is_a_twentieth_of_its_export_and_holds_only_with_every_pack_unchanged() {
+    let room = Newsroom::start().await;
+    let mut reporter = room.reporter("story", never(&["RU"])).await;
+    room.save(&reporter.open()).await;
+    for _ in 0..80 {
+        room.save(&reporter.run(room.snapshot, [true; 64])).await;
+    }
+    room.save(&reporter.close()).await;
+    room.alibi("audit --home editor --export all.jsonl --bundle all.bundle", 0);
+    let bundle = room.file("all.bundle");
+    assert!(20 * bundle.len() < room.file("all.jsonl").len(), "{}", bundle.len());
+    assert_says(&room.verify(&bundle, 0), "5120 Proved, 0 Unproved.\nThe bundle is whole");
+
+    let lines: Vec<Value> = bundle.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert!(lines[0]["bundle"] == 3 && lines[1]["opens"].is_string() && lines[2]["count"] == 5120);
+    let pack = lines[4]["brotli"].as_str().unwrap();
+    let (line, (front, back)) = (format!("{}\n", lines[4]), pack.split_at(pack.len() / 2));
+    let changed = format!("{front}{}{}", if back.starts_with('B') { 'C' } else { 'B' }, &back[1..]);
+    for instead in [String::new(), line.repeat(2), line.replace(pack, &changed), line.replace(pack, front)] {
+        room.verify(&bundle.replace(&line, &instead), 1);
+    }
+    assert_says(&room.verify(&line, 1), "it is not a receipt");
+}
+
 impl Newsroom {
     /// A bundle with only those of another's lines that are of this session, and a report to match.
     fn cut_down(&self, bundle: &str, session: &str, permit: Permit, sealer: &Identity) -> String {
         let (network, question) = (&self.rig.network, Question::default());
-        let mut forged = Bundle::begin(Vec::new(), network, &question, permit).unwrap();
+        let mut forged = Bundle::begin(Vec::new(), network, &question, permit);
         let (mut tally, verifier) = (Tally::new(question), Verifier::new(network.clone()));
         for (text, line) in bundle.lines().filter_map(|text| Some((text, Line::parse(text).ok()?))) {
             let Verified { circuit, record, receipt, .. } = verifier.verify(&[line]).remove(0).unwrap();
             if circuit.session().to_string() == session {
-                forged.add(text.as_bytes(), circuit.context().borders).unwrap();
+                forged.add(text.into(), receipt.is_some(), circuit.context().borders).unwrap();
                 match receipt {
                     Some((claim, verdict)) => tally.receipt(&circuit, record.day, &claim, verdict, None),
                     None => tally.opening_or_closing(&circuit, &record.run.body),

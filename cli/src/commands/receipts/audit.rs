@@ -150,7 +150,7 @@ impl Audit {
         let question = Question { scope: reading.scope.clone(), policy, tolerance, requires_echo: self.require_echo };
         let begin = |out| {
             let permit = reading.permit.clone().ok_or(BadInput::new("only an editor seals a bundle; use --export"))?;
-            anyhow::Ok(Bundle::begin(out, network, &question, permit)?)
+            anyhow::Ok(Bundle::begin(out, network, &question, permit))
         };
         let mut bundle = bundle.map(begin).transpose()?;
         let mut loans = Loans::at(SystemTime::now());
@@ -164,10 +164,9 @@ impl Audit {
                 items.iter().for_each(|item| page.add(item));
             }
             let Some(bundle) = &mut bundle else { return Ok(()) };
-            items
-                .iter()
-                .zip(&lines)
-                .try_for_each(|(item, line)| bundle.add(line, item.entry().circuit.context().borders))
+            items.iter().zip(lines).try_for_each(|(item, line)| {
+                bundle.add(line, item.receipt.is_some(), item.entry().circuit.context().borders)
+            })
         };
         let report = editor.audit(reading, question, memory, write).await?;
         if may_wait && !loans.open().is_empty() {
