@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Bound;
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp};
@@ -51,6 +52,9 @@ pub struct Timer {
     /// The volleys that are left of its trial, and when the last one left.
     trial: (u8, Stamp),
     targets: BTreeMap<PublicKey, Target>,
+    /// Those of them that have volleys left, and those whose discs are no survey's. Usually there are none.
+    eager: Vec<PublicKey>,
+    unsurveyed: Vec<PublicKey>,
     /// By nonce.
     waiting: HashMap<u64, (PublicKey, Stamp)>,
     next_volley: Stamp,
@@ -100,6 +104,8 @@ impl Timer {
             own_since: now,
             trial: (VOLLEYS, now),
             targets,
+            eager: Vec::new(),
+            unsurveyed: Vec::new(),
             waiting,
             next_volley: now,
             round: (now, key),
@@ -141,7 +147,6 @@ impl Timer {
     /// What to tell the directory, and whether any of that is news. `is_listed` is whether its snapshot has this run.
     pub fn dispatch(&self, now: Stamp, is_listed: bool) -> (Dispatch, bool) {
         let proves = |timing: &Timing| is_listed && self.surveys.proved_by(&self.key, timing).is_some();
-        let unsurveyed = self.targets.values().filter(|target| target.place.as_ref().is_none_or(|it| it.is_proved));
         let dispatch = Dispatch {
             run: CircuitKey(self.keys.circuit_key()),
             boot: self.boot,
@@ -149,7 +154,7 @@ impl Timer {
             pass: Pass::of(&self.keys),
             number: self.own.0,
             progress: self.progress(now),
-            timings: unsurveyed.map(|target| target.timing).filter(proves).collect(),
+            timings: self.unsurveyed.iter().map(|key| self.targets[key].timing).filter(proves).collect(),
             conflicts: self.conflicts.clone(),
         };
         let has_progressed = self.surveys.get(&self.key).is_some_and(|own| own.progress() < dispatch.progress);
@@ -159,7 +164,7 @@ impl Timer {
 
     /// When to call [`Self::poll`].
     pub fn deadline(&self) -> Stamp {
-        let is_eager = self.trial.0 > 0 || self.targets.values().any(|target| target.volleys > 0);
+        let is_eager = self.trial.0 > 0 || !self.eager.is_empty();
         if is_eager { self.next_volley.min(self.round.0) } else { self.round.0 }
     }
 
@@ -170,13 +175,16 @@ impl Timer {
         if self.next_volley <= now {
             self.next_volley = now + VOLLEY_GAP;
             self.trial = self.trial.0.checked_sub(1).map_or(self.trial, |left| (left, now));
-            for (key, target) in self.targets.iter_mut().filter(|(_, target)| target.volleys > 0) {
-                target.volleys -= 1;
-                due.push(*key);
-            }
+            due.clone_from(&self.eager);
+            self.eager.retain(|key| {
+                let volleys = &mut self.targets.get_mut(key).expect("it is a target").volleys;
+                *volleys -= 1;
+                *volleys > 0
+            });
         }
         if self.round.0 <= now {
-            let next = self.targets.keys().find(|key| **key > self.round.1).or(self.targets.keys().next());
+            let mut later = self.targets.range((Bound::Excluded(self.round.1), Bound::Unbounded));
+            let next = later.next().or_else(|| self.targets.first_key_value()).map(|(key, _)| key);
             self.round = (now + ROUND_GAP, *next.unwrap_or(&self.key));
             due.extend(next);
         }
@@ -278,6 +286,9 @@ impl Timer {
             }
         }
         self.waiting.retain(|_, (key, _)| kept.binary_search(key).is_ok());
+        let those = |are: fn(&Target) -> bool| self.targets.iter().filter(|it| are(it.1)).map(|it| *it.0).collect();
+        self.eager = those(|target| target.volleys > 0);
+        self.unsurveyed = those(|target| target.place.as_ref().is_none_or(|it| it.is_proved));
     }
 }
 
