@@ -32,8 +32,8 @@ impl Directory for Follower {
 }
 
 /// Whether a client that was revoked a lease ago is sure to be known as such. Her own program need not heed leases.
-pub(crate) fn knows_revocations(directory: &impl Directory, now: Stamp) -> bool {
-    directory.read_begun().is_some_and(|begun| now.at_most_since(begun) < Duration::from_millis(LEASE_MS.into()))
+pub(crate) fn knows_revocations(read_begun: Option<Stamp>, now: Stamp) -> bool {
+    read_begun.is_some_and(|begun| now.at_most_since(begun) < Duration::from_millis(LEASE_MS.into()))
 }
 
 /// How long a client who `asked` for a new read waits to hear that the directory cannot be read.
@@ -81,30 +81,18 @@ pub fn lease(
 mod tests {
     use super::*;
 
-    struct CutOffSince(Stamp);
-
-    impl Directory for CutOffSince {
-        fn read_begun(&self) -> Option<Stamp> {
-            Some(self.0)
-        }
-
-        fn view(&self) -> impl Deref<Target = View> {
-            Box::<View>::default()
-        }
-    }
-
     #[test]
     #[should_panic(expected = "a known issue")]
     fn known_issue_a_cut_off_endpoint_serves_nobody_after_its_machine_was_paused_for_an_hour() {
         let (begun, paused) = (Stamp::default(), Duration::from_secs(1)..Duration::from_secs(3600));
         let clock_at = |truly: Duration| begun + (truly - (truly.clamp(paused.start, paused.end) - paused.start));
-        assert!(!knows_revocations(&CutOffSince(begun), clock_at(paused.end)), "a known issue");
+        assert!(!knows_revocations(Some(begun), clock_at(paused.end)), "a known issue");
     }
 
     #[test]
     fn a_cut_off_endpoint_serves_nobody_a_lease_later_even_if_it_slept_meanwhile() {
         let begun = Stamp::default() + Duration::from_secs(100);
-        let knows = |now| knows_revocations(&CutOffSince(begun), now);
+        let knows = |now| knows_revocations(Some(begun), now);
         assert!(knows(begun + Duration::from_secs(29)) && !knows(begun + Duration::from_secs(31)));
         assert!(!knows(Stamp { asleep_ns: 3_600_000_000_000, ..begun + Duration::from_secs(5) }));
     }

@@ -5,6 +5,7 @@
 
 mod ailments;
 mod backend;
+mod cadence;
 mod caller;
 mod checkup;
 mod config;

@@ -4,7 +4,7 @@
 //! some time after, since the circuit for a retry may be yet to open. A sender who comes back later still gets a
 //! record with a new number, and sends it no repeat of what went to the old one.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -46,24 +46,31 @@ struct Known {
 pub struct Sender {
     pub record: u64,
     messages: Arc<Mutex<Messages>>,
-    bytes: Arc<AtomicUsize>,
 }
 
-#[derive(Default)]
 struct Messages {
     floor: u64,
-    /// `None` while the service has it.
-    replies: BTreeMap<u64, Option<Kept>>,
-}
-
-struct Kept {
-    reply: Vec<u8>,
+    /// In order of their numbers. A reply is `None` while the service has its message.
+    replies: VecDeque<(u64, Option<Vec<u8>>)>,
+    /// Of all senders' replies.
     bytes: Arc<AtomicUsize>,
 }
 
-impl Drop for Kept {
+impl Messages {
+    fn place(&self, number: u64) -> Result<usize, usize> {
+        self.replies.binary_search_by_key(&number, |(number, _)| *number)
+    }
+
+    fn forget(&mut self, is_done: impl Fn(u64) -> bool) {
+        while let Some((_, reply)) = self.replies.pop_front_if(|(number, _)| is_done(*number)) {
+            self.bytes.fetch_sub(reply.map_or(0, |reply| reply.len()), Relaxed);
+        }
+    }
+}
+
+impl Drop for Messages {
     fn drop(&mut self) {
-        self.bytes.fetch_sub(self.reply.len(), Relaxed);
+        self.forget(|_| true);
     }
 }
 
@@ -91,7 +98,8 @@ impl Senders {
         let known = &mut *self.0.known.lock();
         let new = || {
             known.last_record += 1;
-            (Sender { record: known.last_record, messages: Arc::default(), bytes: self.0.bytes.clone() }, None)
+            let messages = Messages { floor: 0, replies: VecDeque::new(), bytes: self.0.bytes.clone() };
+            (Sender { record: known.last_record, messages: Arc::new(messages.into()) }, None)
         };
         let (sender, unheld_since) = known.senders.entry((client, sender)).or_insert_with(new);
         *unheld_since = None;
@@ -113,28 +121,29 @@ impl Senders {
 impl Sender {
     pub fn begin(&self, id: MessageId) -> Progress {
         let messages = &mut *self.messages.lock();
-        messages.floor = messages.floor.max(id.floor);
-        while let Some(finished) = messages.replies.first_entry().filter(|first| *first.key() < messages.floor) {
-            finished.remove();
-        }
-        match messages.replies.get(&id.number) {
-            Some(Some(kept)) => Progress::Done(kept.reply.clone()),
-            Some(None) => Progress::Running,
-            None if id.number < messages.floor || messages.replies.len() >= MOST_UNFINISHED => {
+        let floor = messages.floor.max(id.floor);
+        messages.floor = floor;
+        messages.forget(|number| number < floor);
+        match messages.place(id.number) {
+            Ok(place) => messages.replies[place].1.clone().map_or(Progress::Running, Progress::Done),
+            Err(_) if id.number < floor || messages.replies.len() >= MOST_UNFINISHED => {
                 Progress::Done(failed(Failure::NoReply))
             }
-            None => {
-                messages.replies.insert(id.number, None);
+            Err(place) => {
+                messages.replies.insert(place, (id.number, None));
                 Progress::New
             }
         }
     }
 
+    /// Call it once for each message that was new.
     pub fn finish(&self, number: u64, reply: &[u8]) {
-        if let Some(place) = self.messages.lock().replies.get_mut(&number) {
-            let reply = if self.bytes.load(Relaxed) < MOST_BYTES { reply.to_vec() } else { failed(Failure::NoReply) };
-            self.bytes.fetch_add(reply.len(), Relaxed);
-            *place = Some(Kept { reply, bytes: self.bytes.clone() });
+        let messages = &mut *self.messages.lock();
+        if let Ok(place) = messages.place(number) {
+            let has_room = messages.bytes.load(Relaxed) < MOST_BYTES;
+            let reply = if has_room { reply.to_vec() } else { failed(Failure::NoReply) };
+            messages.bytes.fetch_add(reply.len(), Relaxed);
+            messages.replies[place].1 = Some(reply);
         }
     }
 }

@@ -14,18 +14,22 @@ pub struct Peers {
     pub pulse: Arc<Mutex<Pulse>>,
     /// Whether this is the thread that sends it.
     pub beats: bool,
+    /// Until another instance is listed, no turn needs to look at either.
+    has_had_peers: bool,
     pub vigil: Vigil,
 }
 
 impl Peers {
     pub fn new(keys: &NodeKeys) -> Self {
-        Self { pulse: Arc::new(Pulse::new(keys.clone()).into()), beats: true, vigil: Vigil::new(keys.clone()) }
+        let pulse = Arc::new(Pulse::new(keys.clone()).into());
+        Self { pulse, beats: true, has_had_peers: false, vigil: Vigil::new(keys.clone()) }
     }
 
     pub fn follow(&mut self, own: &PublicKey, view: &View) {
         let name = view.anchors.get(own).and_then(|entry| entry.endpoint_name());
         let instances = view.anchors.entries().filter(|entry| name.is_some() && entry.endpoint_name() == name);
         let others = instances.filter(|entry| entry.key != *own).collect::<Vec<_>>();
+        self.has_had_peers |= !others.is_empty();
         self.vigil.listen_to(others.iter().map(|entry| &entry.circuit_key.0));
         if self.beats {
             let next = others.iter().min_by_key(|entry| (entry.key < *own, entry.key));
@@ -34,6 +38,9 @@ impl Peers {
     }
 
     pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
+        if !self.has_had_peers {
+            return;
+        }
         if self.beats {
             self.pulse.lock().transmit(now, out);
         }
@@ -43,6 +50,7 @@ impl Peers {
     }
 
     pub fn deadline(&self) -> Option<Stamp> {
+        self.has_had_peers.then_some(())?;
         let beat = self.beats.then(|| self.pulse.lock().deadline()).flatten();
         beat.into_iter().chain(self.vigil.deadline()).min()
     }

@@ -1,6 +1,5 @@
 //! All that an endpoint decides about its circuits, with no I/O. What needs another node becomes an [`Errand`].
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,6 +35,7 @@ const SOONEST_MS: usize = 700;
 const LATEST_MS: usize = 3_000;
 /// How often a retry looks for the reply to its first attempt, which another thread may have.
 const RETRY_LOOK: Duration = Duration::from_millis(10);
+const SWEEP_LOOK: Duration = Duration::from_secs(1);
 /// Twice the age that a read of the directory reaches while all is well.
 const IN_TOUCH: Duration = Duration::from_secs(5);
 
@@ -43,7 +43,12 @@ const IN_TOUCH: Duration = Duration::from_secs(5);
 type Word = Result<Option<Admission>, Dismissal>;
 
 /// Who is owed a reply.
-pub type Asker = (Handle, Trip);
+pub struct Asker {
+    pub circuit: Handle,
+    trip: Trip,
+    /// Where a numbered message's reply is kept for its retries.
+    numbered: Option<(Sender, u64)>,
+}
 
 /// What a circuit needs from beyond the endpoint.
 pub enum Errand {
@@ -88,16 +93,17 @@ pub struct Reception {
     senders: Senders,
     peers: Peers,
     shares: Shares,
-    /// The numbered messages that services have, and the retries that wait for one of those.
-    running: HashMap<Asker, (Sender, u64)>,
-    retries: Vec<(Asker, Sender, MessageId)>,
+    /// Those that wait for a message that a service has.
+    retries: Vec<(Handle, Trip, Sender, MessageId)>,
     look_at: Stamp,
+    /// When a read of the directory began, which may not be the newest.
+    read_begun: Option<Stamp>,
     tally: Tally,
 }
 
 impl Reception {
     pub fn new(key: PublicKey, keys: NodeKeys, admissions: Admissions, random: &mut impl CryptoRng) -> Self {
-        let (senders, running, retries, look_at) = Default::default();
+        let (senders, retries, look_at) = Default::default();
         let (peers, circuit_key) = (Peers::new(&keys), keys.circuit_key());
         let circuits = Endpoint::new(keys, Limits::default(), random);
         Self {
@@ -113,9 +119,9 @@ impl Reception {
             senders,
             peers,
             shares: Shares::default(),
-            running,
             retries,
             look_at,
+            read_begun: None,
             tally: Tally::default(),
         }
     }
@@ -136,7 +142,7 @@ impl Reception {
         self.circuits.turn_away(now, visitor.from, visitor.id);
     }
 
-    /// Takes the wall clock. Call it as the endpoint starts, and often after that.
+    /// Takes the wall clock. Call it as the endpoint starts, and before each handshake.
     pub fn see_date(&mut self, date: Duration, now: Stamp) {
         self.date = date;
         self.circuits.see_time(now);
@@ -267,7 +273,7 @@ impl Reception {
         }
         loop {
             let errand = match self.circuits.next_event()? {
-                Event::Request { circuit, trip, request } => self.request((circuit, trip), &request, now, directory),
+                Event::Request { circuit, trip, request } => self.request(circuit, trip, &request, now, directory),
                 Event::Control { circuit, message } => self.control(circuit, &message, now, directory),
                 Event::Closed { data, .. } => {
                     self.peers.pulse.lock().closed(&data.link);
@@ -282,10 +288,10 @@ impl Reception {
     }
 
     /// If the circuit is gone or full, the reply is lost like a packet.
-    pub fn reply(&mut self, asker @ (circuit, trip): Asker, reply: &Reply) {
+    pub fn reply(&mut self, Asker { circuit, trip, numbered }: Asker, reply: &Reply) {
         self.tally.requests.count(if let Reply::Failed(why) = reply { Some(why.into()) } else { None });
         let reply = wire::write(reply);
-        self.running.remove(&asker).into_iter().for_each(|(sender, number)| sender.finish(number, &reply));
+        numbered.into_iter().for_each(|(sender, number)| sender.finish(number, &reply));
         let _lost = self.circuits.reply(circuit, trip, reply);
         self.keep_to_shares();
     }
@@ -323,15 +329,15 @@ impl Reception {
     /// Hands out the packets to send. They must leave after `now` was read.
     pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
         if self.look_at <= now {
-            self.look_at = now + RETRY_LOOK;
             self.senders.sweep(now);
-            self.retries.retain(|&((circuit, trip), ref sender, id)| match sender.begin(id) {
+            self.retries.retain(|&(circuit, trip, ref sender, id)| match sender.begin(id) {
                 Progress::Done(reply) => {
                     let _lost = self.circuits.reply(circuit, trip, reply);
                     false
                 }
                 _ => true,
             });
+            self.look_at = now + if self.retries.is_empty() { SWEEP_LOOK } else { RETRY_LOOK };
         }
         self.circuits.transmit(now, out);
         if !self.has_slept() {
@@ -348,21 +354,32 @@ impl Reception {
             .min()
     }
 
-    fn request(&mut self, asker: Asker, request: &[u8], now: Stamp, directory: &impl Directory) -> Option<Errand> {
-        let caller = self.circuits.data(asker.0)?;
+    fn request(
+        &mut self,
+        circuit: Handle,
+        trip: Trip,
+        request: &[u8],
+        now: Stamp,
+        directory: &impl Directory,
+    ) -> Option<Errand> {
+        let (caller, mut asker) = (self.circuits.data(circuit)?, Asker { circuit, trip, numbered: None });
         let (client, request) = (caller.key, Request::decode(request));
         if let (Some((_, Some(id))), Some(sender)) = (&request, caller.sender.clone()) {
             match sender.begin(*id) {
-                Progress::New => self.running.insert(asker, (sender, id.number)),
+                Progress::New => asker.numbered = Some((sender, id.number)),
                 Progress::Running => {
-                    self.retries.push((asker, sender, *id));
+                    self.retries.push((circuit, trip, sender, *id));
+                    self.look_at = self.look_at.min(now + RETRY_LOOK);
                     return None;
                 }
-                Progress::Done(reply) => return self.circuits.reply(asker.0, asker.1, reply).ok().and(None),
-            };
+                Progress::Done(reply) => return self.circuits.reply(circuit, trip, reply).ok().and(None),
+            }
+        }
+        if !leases::knows_revocations(self.read_begun, now) {
+            self.read_begun = directory.read_begun();
         }
         let failure = match request {
-            _ if !leases::knows_revocations(directory, now) => Failure::NoDirectory,
+            _ if !leases::knows_revocations(self.read_begun, now) => Failure::NoDirectory,
             Some((request, _)) => return Some(Errand::Serve { asker, client, request }),
             None => Failure::Malformed,
         };

@@ -129,11 +129,11 @@ pub fn run(
             lane.bell().reset();
             now = if lane.take_over(&mut inbox) { worker.receive(&mut inbox) } else { now };
         }
-        worker.read_services(&ready[2..]);
+        worker.read_services(now, &ready[2..]);
         worker.act(now, ready[1]);
         let is_tick = now >= worker.next_tick;
         worker.tick_leeway = if is_tick { worker.tick(lane, now) } else { worker.tick_leeway.min(TICK) };
-        worker.write_services();
+        worker.write_services(now);
         worker.transmit(socket);
         is_tick.then(|| worker.publish_metrics(thread, now));
         worker.set_up_one(now, is_behind);
@@ -153,9 +153,10 @@ fn replier(circuits: &mut Reception) -> impl FnMut(Asker, Result<&[u8], Failure>
 }
 
 impl Worker {
-    /// Notes which are `ready`: the socket, the bell, and each framed service that is connected.
+    /// Notes which are `ready`: the socket, the bell, and each framed service that it waits for.
     fn wait(&mut self, lane: &Lane, turn_began: Stamp, ready: &mut Vec<bool>) -> io::Result<()> {
         let timers = self.circuits.deadline().into_iter().chain(self.porch.deadline());
+        let timers = timers.chain(self.framed.iter().filter_map(|(_, framed)| framed.deadline()));
         let due = timers.fold(self.next_tick + self.tick_leeway, Stamp::min);
         let is_idle = !std::mem::take(&mut self.has_set_up) && due > turn_began;
         let timeout = Timespec::try_from(if is_idle { clock::until(due) } else { Duration::ZERO }).ok();
@@ -191,7 +192,6 @@ impl Worker {
         let reading = self.arrivals.read();
         let now = reading.now;
         self.stand(now);
-        self.circuits.see_date(clock::wall(), now);
         for datagram in inbox.datagrams() {
             let backend = &self.backend;
             if datagram.bytes.len() != alibi_onion::CELL_BYTES
@@ -220,21 +220,23 @@ impl Worker {
         let Some(mut visitor) = self.porch.next(turn_began, is_behind) else { return };
         let now = clock::now();
         self.has_set_up = true;
+        self.circuits.see_date(clock::wall(), now);
         if visitor.is_overdue(now) {
             return self.circuits.turn_away(now, &visitor);
         }
         visitor.packets().for_each(|packet| _ = self.circuits.receive(now, packet, &self.backend.directory));
     }
 
-    fn read_services(&mut self, ready: &[bool]) {
-        let answer = &mut replier(&mut self.circuits);
-        let connected = self.framed.iter_mut().map(|(_, framed)| framed).filter(|framed| framed.interest().is_some());
-        connected.zip(ready).filter(|(_, ready)| **ready).for_each(|(framed, _)| framed.read(answer));
+    fn read_services(&mut self, now: Stamp, ready: &[bool]) {
+        let (answer, mut ready) = (&mut replier(&mut self.circuits), ready.iter());
+        for (_, framed) in &mut self.framed {
+            framed.read(now, framed.interest().is_some() && ready.next() == Some(&true), answer);
+        }
     }
 
-    fn write_services(&mut self) {
+    fn write_services(&mut self, now: Stamp) {
         let (cx, answer) = (&mut Context::from_waker(&self.errands.waker), &mut replier(&mut self.circuits));
-        self.framed.iter_mut().for_each(|(_, framed)| framed.write(cx, answer));
+        self.framed.iter_mut().for_each(|(_, framed)| framed.write(now, cx, answer));
     }
 
     fn start_errands(&mut self, now: Stamp) {
@@ -269,6 +271,7 @@ impl Worker {
                 Done::Control(Some(answer), waiting) => self.circuits.answer(waiting, &answer),
                 Done::Control(None, _) => {}
                 Done::LookUp(key, found) => {
+                    self.circuits.see_date(clock::wall(), now);
                     self.circuits.looked_up(&key, found, now, &self.backend.directory);
                     // The cells that came with her create have waited too.
                     self.start_errands(now);
@@ -317,12 +320,13 @@ impl Worker {
         socket.send(&mut self.outbox);
     }
 
-    fn serve(&mut self, asker @ (circuit, _): Asker, client: PublicKey, request: Request, now: Stamp) {
+    fn serve(&mut self, asker: Asker, client: PublicKey, request: Request, now: Stamp) {
+        let circuit = asker.circuit;
         if let Request::Message { service, body } = &request
             && let Some((_, framed)) = self.framed.iter_mut().find(|(name, _)| name == service)
         {
-            let taken = framed.call(asker, body, now);
-            return taken.unwrap_or_else(|failure| self.circuits.reply(asker, &Reply::Failed(failure)));
+            let taken = framed.call(asker, circuit, body, now);
+            return taken.unwrap_or_else(|asker| self.circuits.reply(asker, &Reply::Failed(Failure::Busy)));
         }
         if request == Request::Bureaus {
             let told = crate::newsroom::bureaus(self.backend.directory.clone());
