@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
 """Times every command on small and large inputs, and checks that each did its job.
 
-    bench/commands.py [--alibi PROGRAM] [--tiny] [offline] [network] [distances]
+    bench/commands.py [--alibi PROGRAM] [--tiny] [offline] [network] [inbox] [month] [distances]
 
-`network` starts one on loopback, with five replicas a group. `distances` serves the world `demo`.
+`network` starts one on loopback, with five replicas a group. `inbox` and `month` do too, and fill its inbox or its
+archive; `month` needs `cc`. `distances` serves the world `demo`.
 """
 
 import argparse
 import asyncio
+import hashlib
 import itertools
 import json
 import math
@@ -70,9 +72,9 @@ class Bench:
         return statistics.median(seconds)
 
     @contextmanager
-    def running(self, log: str, *arguments: str) -> Iterator[None]:
+    def running(self, log: str, *arguments: str, **environment: str) -> Iterator[None]:
         with Path(log).open("w") as said:
-            child = subprocess.Popen([self.program, *arguments], stdout=said, stderr=said)
+            child = subprocess.Popen([self.program, *arguments], stdout=said, stderr=said, env=os.environ | environment)
         try:
             yield
         finally:
@@ -191,33 +193,59 @@ def audits(bench: Bench, story: str) -> None:
     Path("out").unlink()
 
 
-def network(bench: Bench) -> None:
-    ip = f"127.{random.randrange(1, 255)}.{random.randrange(256)}.1"
-    write_layout("layout.toml", ip, shards=1, landmarks=1)
-    bench.run("init", "layout.toml")
-    with ExitStack() as witnesses, ExitStack() as nodes:
-        for home in filter(Path.is_dir, Path("alibi-network/hosts", ip).iterdir()):
-            role = home.name.split("-")[0]
-            stack = witnesses if role == "witness" else nodes
-            stack.enter_context(bench.running(f"{home.name}.log", role, "--home", str(home)))
+class Network:
+    """One on loopback, whose nodes each stack runs until it closes."""
+
+    def __init__(self, bench: Bench) -> None:
+        self.bench, self.ip = bench, f"127.{random.randrange(1, 255)}.{random.randrange(256)}.1"
+        write_layout("layout.toml", self.ip, shards=1, landmarks=1)
+        bench.run("init", "layout.toml")
+
+    def homes(self, role: str) -> list[Path]:
+        return [home for home in Path("alibi-network/hosts", self.ip).glob(f"{role}-*") if home.is_dir()]
+
+    def start(self, stack: ExitStack, *roles: str, **environment: str) -> None:
+        for role in roles:
+            for home in self.homes(role):
+                stack.enter_context(self.bench.running(f"{home.name}.log", role, "--home", str(home), **environment))
+
+    def start_rest(self, stack: ExitStack) -> None:
+        """All but the witnesses and the log, which must be running."""
+        self.start(stack, "directory", "planner", "landmark", "endpoint")
         for n in range(4):
             options = ("--network", "alibi-network/network.toml", "--place", PLACE, "--rate-mbit", "5000")
-            relay = ("relay", "--home", f"relay-{n}", "--listen", f"{ip}:{7500 + n}", *options)
-            nodes.enter_context(bench.running(f"relay-{n}.log", *relay))
-        nodes.enter_context(bench.running("inbox.log", "inbox", "--folder", "inbox", "--listen", f"{ip}:7800"))
-        await_success("4 volunteer relays", bench.program, "status")
+            relay = ("relay", "--home", f"relay-{n}", "--listen", f"{self.ip}:{7500 + n}", *options)
+            stack.enter_context(self.bench.running(f"relay-{n}.log", *relay))
+        stack.enter_context(self.bench.running("inbox.log", "inbox", "--folder", "inbox", "--listen", f"{self.ip}:7800"))
+        await_success("4 volunteer relays", self.bench.program, "status")
+
+    def add_people(self) -> None:
+        self.bench.run("admin", "add-editor", "editor", "--all-stories", "--out", "editor")
+        self.bench.run("join", self.bench.run("admin", "invite", "ana").strip(), "--home", "ana", "--at", PLACE, *POLICY)
+
+    def chatter(self, story: str, round_trips: int) -> None:
+        with self.bench.running("proxy.log", "proxy", "--home", "ana", "--story", story, "--listen", f"{self.ip}:1080"):
+            await_words("proxy.log", "Listening")
+            asyncio.run(chatter(self.ip, round_trips))
+
+
+def network(bench: Bench) -> None:
+    net = Network(bench)
+    with ExitStack() as witnesses, ExitStack() as nodes:
+        net.start(witnesses, "witness")
+        net.start(nodes, "log")
+        net.start_rest(nodes)
 
         bench.time("status", "All is well", "status")
         bench.time("admin invite", "alibi1-", "admin", "invite", "guest-{n}")
         invitation = bench.run("admin", "invite", "ana").strip()
         bench.time("join", "Joined", "join", invitation, "--home", "ana", "--at", PLACE, *POLICY, repeats=1)
         bench.time("doctor", "ready", "doctor", "--home", "ana")
+        bench.time("send, the first ever", "Proved and saved", "send", "--home", "ana", "--story", "small", "x", repeats=1)
         for size in [1, 65_000]:
             send = ("send", "--home", "ana", "--story", "small", "--", "x" * size)
             bench.time(f"send, {size:,} B", "Proved and saved", *send, repeats=5)
-        with bench.running("proxy.log", "proxy", "--home", "ana", "--story", "large", "--listen", f"{ip}:1080"):
-            await_words("proxy.log", "Listening")
-            asyncio.run(chatter(ip, bench.receipts))
+        net.chatter("large", bench.receipts)
         bench.run("admin", "add-editor", "editor", "--all-stories", "--out", "editor")
         audits(bench, "small")
         audits(bench, "large")
@@ -226,6 +254,62 @@ def network(bench: Bench) -> None:
         nodes.close()
         lost = ("--group", "directory", "--group", "log-0")
         bench.time("restore to ten replicas", "log-", "admin", "restore", "backup-0", *lost)
+
+
+def store_items(count: int) -> None:
+    """Leaves empty items of other stories in the inbox's folder, as it would have stored them."""
+    Path("inbox/kept/files").mkdir(parents=True, exist_ok=True)
+    for _ in range(count):
+        file, item, shelf = (random.randbytes(16).hex() for _ in range(3))
+        name = f"item-{item}-{shelf}.sealed"
+        Path("inbox/files", file).mkdir(parents=True)
+        Path("inbox/files", file, f"file-{name}").touch()
+        record = f'name = "{name}"\nsize = 0\nsha256 = "{hashlib.sha256().hexdigest()}"\n# format 2\n'
+        Path("inbox/kept/files", file).write_text(record)
+
+
+def inbox(bench: Bench) -> None:
+    net, count = Network(bench), 0
+    with ExitStack() as nodes:
+        net.start(nodes, "witness", "log")
+        net.start_rest(nodes)
+        net.add_people()
+        bench.run("admin", "add-editor", "hers", "--story", "hers", "--out", "hers")
+        fetch = ("desk", "fetch", "--home", "hers", "--out", "fetched")
+        for more in bench.sizes(10, 150_000 - 10):
+            store_items(more)
+            count += more
+            bench.time(f"desk fetch among {count:,} items, the first", "", *fetch, repeats=1)
+            for _ in bench.sizes(1, 2, 3):
+                bench.time(f"post among {count:,} items", "", "post", "--home", "ana", "--story", "hers", "news", repeats=1)
+                bench.time("desk fetch of that", "news", *fetch, repeats=1)
+            time.sleep(0 if bench.is_tiny else 5)
+            bench.time("desk fetch with nothing new", "", *fetch, repeats=5)
+
+
+def month(bench: Bench) -> None:
+    """The log's clocks go a day ahead at each start, and it keeps nothing that its archive has."""
+    net, days = Network(bench), bench.sizes(2, 30)[-1]
+    source = Path(__file__).parent.parent / "cli/tests/log/date.c"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", "date.so", source], check=True)
+    with ExitStack() as nodes, ExitStack() as logs:
+        net.start(nodes, "witness")
+        net.start(logs, "log")
+        net.start_rest(nodes)
+        net.add_people()
+        for day in range(days + 1):
+            logs.close()
+            for home in net.homes("log") * (day == days):
+                stores = [str(Path(name).resolve()) for name in ("store-a", "store-b")]
+                Path(home, "archive.toml").write_text(f"folders = {stores}\ndisk_gb = 1e-8\nsettle_s = 0\n")
+            net.start(logs, "log", LD_PRELOAD=str(Path("date.so").resolve()), DAYS_AHEAD=str(day))
+            await_success("Proved and saved", bench.program, "send", "--home", "ana", "--story", "daily", "news")
+            if day < days:
+                net.chatter("streams", max(STREAMS, bench.receipts // days))
+        await_success("in the archive", bench.program, "status")
+        print(f"| In the archive, over {days} days: | | | |")
+        audits(bench, "daily")
+        audits(bench, "streams")
 
 
 def distances(bench: Bench) -> None:
@@ -248,7 +332,7 @@ def distances(bench: Bench) -> None:
 
 
 def main() -> None:
-    parts = {part.__name__: part for part in (offline, network, distances)}
+    parts = {part.__name__: part for part in (offline, network, inbox, month, distances)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--alibi", type=Path, default=Path(__file__).parent.parent / "target/release/alibi")
     parser.add_argument("--receipts", type=int, default=300_000, help="of the large story; each exports as 4 kB")

@@ -71,11 +71,19 @@ impl Name {
     /// The item at a path that a sender is told, or that is its name.
     pub fn at(path: &str) -> Option<Self> {
         let mut parts = path.split('/');
-        let (kind, own) = (parts.next()?, parts.next()?);
+        Self::under(parts.next()?, parts.next()?)
+    }
+
+    pub(crate) fn under(kind: &str, own: &str) -> Option<Self> {
         let is_plain = own.len() <= MAX_NAME_BYTES
             && own.starts_with(|c: char| c.is_ascii_alphanumeric())
-            && own.chars().all(|c| c.is_ascii_alphanumeric() || ".-".contains(c));
-        ((KINDS.contains(&kind) || kind == MARKED) && is_plain).then(|| Self(format!("{kind}/{own}").into()))
+            && own.bytes().all(|byte| byte.is_ascii_alphanumeric() || matches!(byte, b'.' | b'-'));
+        ((KINDS.contains(&kind) || kind == MARKED) && is_plain).then(|| Self([kind, "/", own].concat().into()))
+    }
+
+    /// What follows its kind.
+    pub(crate) fn own(&self) -> &str {
+        self.0.split_once('/').map_or("", |(_, own)| own)
     }
 
     pub(crate) fn is(&self, kind: &str) -> bool {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use alibi_base::Hash;
 use alibi_protocol::mail::{Held, Kind, Label, editors_file};
-use alibi_protocol::upload::Manifest;
+use alibi_protocol::upload::{Manifest, UploadId};
 use parking_lot::Mutex;
 
 use super::Member;
@@ -28,6 +28,7 @@ pub struct Parcel {
 
 pub struct Listing {
     pub standing: Standing,
+    /// In order of their ids.
     pub parcels: Vec<Arc<Parcel>>,
 }
 
@@ -50,6 +51,14 @@ impl Parcel {
     }
 }
 
+impl Listing {
+    /// A file that was removed, sent again and restored has two names.
+    pub fn copies_of(&self, file: UploadId) -> impl Iterator<Item = &Arc<Parcel>> {
+        let first = self.parcels.partition_point(|parcel| parcel.held.file < file);
+        self.parcels[first..].iter().take_while(move |parcel| parcel.held.file == file)
+    }
+}
+
 impl Lister {
     pub fn is_busy(&self) -> bool {
         self.0.is_locked()
@@ -67,16 +76,25 @@ impl Lister {
             return Ok(last.listing.clone());
         }
         let seen = same.map_or_else(Instant::now, |(_, seen)| seen);
-        let (listing, is_whole) = read(member, known)?;
+        let (listing, is_whole) = read(member, known, last.as_ref().map_or(&[], |last| &last.listing.parcels))?;
         let version = version.filter(|_| is_whole && listing.standing == Standing::Marked).map(|it| (it, seen));
         Ok(last.insert(Last { listing: listing.into(), begun, version }).listing.clone())
     }
 }
 
 /// A record that the store cannot give only leaves its copy out. Also returns whether it gave all.
-fn read(member: &Member, known: &Known) -> io::Result<(Listing, bool)> {
+fn read(member: &Member, known: &Known, before: &[Arc<Parcel>]) -> io::Result<(Listing, bool)> {
     let (stock, mut parcels, mut is_whole) = (member.take_stock_of_files()?, Vec::new(), true);
-    for name in stock.copies().filter(|name| name.file().is_some()) {
+    let mut before = before.iter().peekable();
+    for name in stock.copies() {
+        while before.next_if(|parcel| parcel.name < *name).is_some() {}
+        if let Some(same) = before.next_if(|parcel| parcel.name == *name) {
+            parcels.push(same.clone());
+            continue;
+        }
+        if name.file().is_none() {
+            continue;
+        }
         // The lock is not held while a store is read, since that may hang.
         let met = known.lock().get(name).cloned();
         parcels.extend(match met.map_or_else(|| member.read_record(name).map(|it| meet(known, name, it)), Ok) {
@@ -87,6 +105,8 @@ fn read(member: &Member, known: &Known) -> io::Result<(Listing, bool)> {
             }
         });
     }
+    // Only an id in capitals can be out of place.
+    parcels.sort_by_key(|parcel| parcel.held.file);
     Ok((Listing { standing: stock.standing, parcels }, is_whole))
 }
 

@@ -198,11 +198,17 @@ impl Member {
     fn names(&self, under: &str, kinds: &[&str], known: &BTreeSet<Name>) -> io::Result<BTreeSet<Name>> {
         let mut names = Vec::new();
         for kind in kinds {
-            let listed = self.medium.list(&format!("{under}{kind}"))?;
-            names.extend(listed.into_iter().filter_map(|own| Name::at(&format!("{kind}/{own}"))));
+            let mut listed = self.medium.list(&format!("{under}{kind}"))?;
+            // The first sort fetches each name once, and leaves the second little to do.
+            listed.sort_by_cached_key(|own| own.as_bytes().first_chunk().copied().map(u64::from_be_bytes));
+            listed.sort();
+            let mut known = known.iter().filter(|name| name.is(kind)).peekable();
+            for own in listed {
+                while known.next_if(|name| name.own() < &*own).is_some() {}
+                names.extend(known.next_if(|name| name.own() == own).cloned().or_else(|| Name::under(kind, &own)));
+            }
         }
-        names.sort_unstable();
-        Ok(names.into_iter().map(|name| known.get(&name).cloned().unwrap_or(name)).collect())
+        Ok(BTreeSet::from_iter(names))
     }
 
     pub fn read_small(&self, path: &str) -> io::Result<Vec<u8>> {

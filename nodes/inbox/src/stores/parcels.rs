@@ -2,7 +2,6 @@
 //!
 //! Nothing but the stores says what there is.
 
-use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -40,8 +39,21 @@ struct Look {
     begun: Instant,
     /// Of the stores that were read, in their order.
     listings: Vec<(usize, Arc<Listing>)>,
-    /// The copies of each, in the stores' order. A file that was removed, sent again and restored has two names.
-    found: Arc<HashMap<UploadId, Copies>>,
+}
+
+impl Look {
+    /// Each parcel, once for each of its copies.
+    fn held(&self) -> impl Iterator<Item = &Held> {
+        self.listings.iter().flat_map(|(_, listing)| &listing.parcels).map(|parcel| &parcel.held)
+    }
+
+    /// In the stores' order.
+    fn copies_of(&self, file: UploadId) -> Option<Copies> {
+        let of = |(store, listing): &(usize, Arc<Listing>)| {
+            Vec::from_iter(listing.copies_of(file).map(|it| (*store, it.clone())))
+        };
+        Some(Vec::from_iter(self.listings.iter().flat_map(of))).filter(|copies| !copies.is_empty())
+    }
 }
 
 impl Parcels {
@@ -52,13 +64,15 @@ impl Parcels {
     }
 
     pub fn list(&self, is_wanted: impl Fn(&Label) -> bool) -> Result<Vec<Held>, Failure> {
-        let look = self.look()?;
-        Ok(look.found.values().map(|copies| copies[0].1.held).filter(|held| is_wanted(&held.label)).collect())
+        let mut wanted = Vec::from_iter(self.look()?.held().filter(|held| is_wanted(&held.label)).copied());
+        wanted.sort_by_key(|held| held.file);
+        wanted.dedup_by_key(|held| held.file);
+        Ok(wanted)
     }
 
     /// Fails unless some store has a parcel of this label.
     pub fn expect(&self, label: Label) -> Result<(), Failure> {
-        let has_it = |look: Arc<Look>| look.found.values().any(|copies| copies[0].1.held.label == label);
+        let has_it = |look: Arc<Look>| look.held().any(|held| held.label == label);
         let latest = self.latest.lock().clone();
         (latest.is_some_and(has_it) || has_it(self.look()?)).then_some(()).ok_or(Failure::NoCopy)
     }
@@ -125,8 +139,8 @@ impl Parcels {
     }
 
     fn find(&self, file: UploadId) -> Result<Copies, Failure> {
-        let lately = self.latest.lock().as_ref().and_then(|look| look.found.get(&file).cloned());
-        lately.map_or_else(|| self.look()?.found.get(&file).cloned().ok_or(Failure::NoCopy), Ok)
+        let lately = self.latest.lock().as_ref().and_then(|look| look.copies_of(file));
+        lately.map_or_else(|| self.look()?.copies_of(file).ok_or(Failure::NoCopy), Ok)
     }
 
     /// A look at enough of the stores that begins after this call does. Those who wait together share one.
@@ -154,20 +168,6 @@ impl Parcels {
             return Err(Failure::StoresUnread);
         }
         listings.sort_by_key(|(store, _)| *store);
-        let sources = |all: &[(usize, Arc<Listing>)]| Vec::from_iter(all.iter().map(|(_, it)| Arc::as_ptr(it)));
-        let same = self.latest.lock().clone().filter(|last| sources(&last.listings) == sources(&listings));
-        let found = same.map_or_else(|| merge(&listings).into(), |last| last.found.clone());
-        Ok(self.latest.lock().insert(Arc::new(Look { begun, listings, found })).clone())
+        Ok(self.latest.lock().insert(Arc::new(Look { begun, listings })).clone())
     }
-}
-
-fn merge(listings: &[(usize, Arc<Listing>)]) -> HashMap<UploadId, Copies> {
-    let mut found = HashMap::<_, Copies>::new();
-    for (store, listing) in listings {
-        listing
-            .parcels
-            .iter()
-            .for_each(|parcel| found.entry(parcel.held.file).or_default().push((*store, parcel.clone())));
-    }
-    found
 }

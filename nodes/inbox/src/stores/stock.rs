@@ -83,7 +83,7 @@ impl Stock {
     }
 
     pub fn copies(&self) -> impl Iterator<Item = &Name> {
-        self.recorded.iter().filter(|name| self.has_copy(name))
+        self.recorded.intersection(&self.present).filter(|name| !self.spoilt.contains(name))
     }
 }
 
