@@ -49,7 +49,10 @@ impl View {
 
     /// The change of keys that named the signer of the newest snapshot, if any did.
     pub fn succession(&self) -> Option<Succession> {
-        let head = self.head?;
+        self.succession_of(&self.head?)
+    }
+
+    pub fn succession_of(&self, head: &SignedHead) -> Option<Succession> {
         self.roster.successions().into_iter().find(|it| head.verify(&[it.keys.directory]).is_ok())
     }
 

@@ -3,6 +3,7 @@
 //! Both take a pass over all relays. Under churn there is a snapshot every second, so making them for each would cost
 //! instances times relays. They are made when wanted, and kept for as long as they give the same answers.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use alibi_base::{PublicKey, Stamp, codec};
@@ -13,14 +14,16 @@ use alibi_protocol::{Contacts, Down, Vouched, VouchedContacts};
 use alibi_records::snapshot::{Entry, SignedHead};
 use alibi_records::volunteers::Volunteers;
 
-/// After this long for each relay, a newer snapshot is taken anyway: the contacts should change, and so may the key
-/// that signs. An instance thus spends the same share of its time on this in a network of any size.
+/// After this long for each relay, a newer snapshot is taken anyway: the contacts should change.
+/// An instance thus spends the same share of its time on this in a network of any size.
 const KEPT_PER_RELAY: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Summary {
     head: Option<SignedHead>,
     kept_until: Stamp,
+    /// The newest snapshot that is known to have the same signer.
+    same_key_at: AtomicU64,
     volunteers: Option<Volunteers>,
     contacts: Contacts,
 }
@@ -36,6 +39,7 @@ impl Summary {
         Self {
             head,
             kept_until: now + KEPT_PER_RELAY * entries.len() as u32,
+            same_key_at: 0.into(),
             volunteers: head.map(|head| Volunteers::new(head, entries.clone())),
             contacts: Contacts::sample(entries, salt),
         }
@@ -51,8 +55,18 @@ impl Summary {
             Some(Answer::Scout(scouts)) => scouts.iter().any(|scout| changed(&scout.key)),
             Some(Answer::Refused(_) | Answer::Forecast(_) | Answer::Later { .. }) => false,
         };
+        // A client who has seen the new key believes nothing of the old one's.
+        let has_new_key = || {
+            let is_same = self.same_key_at.load(Ordering::Relaxed) == view.number()
+                || view.succession() == view.succession_of(&head);
+            self.same_key_at.store(if is_same { view.number() } else { 0 }, Ordering::Relaxed);
+            !is_same
+        };
         view.head != self.head
-            && (self.kept_until <= now || head.head.anchors_root != view.anchors.root() || names_a_change())
+            && (self.kept_until <= now
+                || head.head.anchors_root != view.anchors.root()
+                || names_a_change()
+                || has_new_key())
     }
 
     /// What this instance sends a client. `None` before the first snapshot.
@@ -80,7 +94,9 @@ impl Summary {
 mod tests {
     use alibi_base::{Hash, Identity};
     use alibi_directory::Event;
+    use alibi_records::roster::Member;
     use alibi_records::snapshot::{CircuitKey, Delta, Head, Kind};
+    use alibi_records::succession::NewKeys;
 
     use super::*;
 
@@ -114,6 +130,20 @@ mod tests {
 
         publish(&mut view, Vec::new(), vec![summary.contacts.volunteers[0].0.key]);
         assert!(summary.is_outdated(&view, None, start));
+    }
+
+    #[test]
+    fn it_is_made_again_at_once_for_a_new_key() {
+        let ([operator, key], now) = ([2, 3].map(|it| Identity::from_seed([it; 32])), Stamp::default());
+        let mut view = View::default();
+        publish(&mut view, vec![volunteer(1, 0)], Vec::new());
+        let summary = Summary::new(view.head, view.entries.values(), 0, now);
+        let keys = NewKeys { directory: key.public(), log: key.public(), last_day: Default::default() };
+        view.apply(&Event::enrolling(vec![Member::successor(&operator, key.public(), keys)]));
+        publish(&mut view, Vec::new(), Vec::new());
+        assert!(!summary.is_outdated(&view, None, now));
+        view.head = view.head.map(|last| Head { number: last.head.number + 1, ..last.head }.sign(&key));
+        assert!(summary.is_outdated(&view, None, now));
     }
 
     #[test]

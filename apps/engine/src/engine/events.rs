@@ -163,9 +163,7 @@ impl Core {
             Down::NoLease { nonce } if self.calls.asked == Some((id, nonce)) => {}
             Down::ComeBack { .. } if self.calls.asked.is_some_and(|(via, _)| via == id) => {}
             Down::Lease(lease) => self.take_lease(id, &lease, turn),
-            Down::Successions(later, head) if turn.shared.heads.verify_after(&later, &head).is_some() => {
-                self.renewal.ask_again()
-            }
+            Down::Successions(later, head) => self.follow_keys(&later, &head, turn),
             Down::ComeBack { after_ms } => {
                 let at = turn.back_off(Duration::from_millis(after_ms.into()), 0, Duration::MAX);
                 self.renewal.come_back(at);
@@ -181,7 +179,7 @@ impl Core {
                     answer.check(|head| turn.shared.heads.verify(head).inspect(|it| snapshot = it.number))
                 }) {
                     // One that the snapshot does not bear out is as good as lost.
-                    Some(None) => {}
+                    Some(None) => self.ask_for_keys(id, turn),
                     checked => {
                         if matches!(checked, Some(Some(Answer::Plan(_) | Answer::PlanTo(..)))) {
                             self.listed.plan = snapshot;

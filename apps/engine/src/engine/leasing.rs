@@ -6,6 +6,8 @@ use std::time::Duration;
 use alibi_base::{PublicKey, Stamp};
 use alibi_onion::LinkId;
 use alibi_protocol::{Lease, Up};
+use alibi_records::snapshot::SignedHead;
+use alibi_records::succession::Succession;
 
 use super::state::Core;
 use crate::Refusal;
@@ -96,10 +98,26 @@ impl Core {
         }
     }
 
+    /// For an answer that may be signed with a key which has succeeded hers.
+    pub(super) fn ask_for_keys(&mut self, via: LinkId, turn: &mut Turn) {
+        if let Some(known) = turn.shared.keys().operator() {
+            self.circuits[via].say(&Up::Successions(known), turn.now);
+        }
+    }
+
+    pub(super) fn follow_keys(&mut self, later: &[Succession], head: &SignedHead, turn: &mut Turn) {
+        let known = turn.shared.keys().operator();
+        turn.shared.heads.verify_after(later, head);
+        if turn.shared.keys().operator() != known {
+            self.renewal.ask_again();
+            self.progress.rerouted();
+        }
+    }
+
     pub(super) fn take_lease(&mut self, via: LinkId, lease: &Lease, turn: &mut Turn) {
         if !self.renewal.answered(&mut self.leases, lease, turn) {
-            if let (Refusal::UnknownSigner, Some(known)) = (self.renewal.trouble(), turn.shared.keys().operator()) {
-                self.circuits[via].say(&Up::Successions(known), turn.now);
+            if self.renewal.trouble() == Refusal::UnknownSigner {
+                self.ask_for_keys(via, turn);
             }
             return;
         }

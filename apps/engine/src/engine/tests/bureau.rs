@@ -14,6 +14,7 @@ use alibi_protocol::{Claims, Contacts, Down, Lease, LeaseRequest, Moment, Up, Vo
 use alibi_records::merkle;
 use alibi_records::receipts::{Body, Claim, ClaimId, Context, NotSaved, RunId, Saved, SessionId};
 use alibi_records::snapshot::{Anchors, Entry, Head, SignedHead};
+use alibi_records::succession::Succession;
 use alibi_records::volunteers::Volunteers;
 
 pub const COMMIT: Duration = Duration::from_millis(20);
@@ -47,6 +48,7 @@ pub struct Bureau {
     pub has_sibling: bool,
     pub first_lessee: Option<Handle>,
     pub forges_heads: bool,
+    pub successions: Vec<Succession>,
     pub lease_delay: Duration,
     pub planner_down: bool,
     pub plans_asked: usize,
@@ -85,6 +87,10 @@ pub struct News(pub u8);
 
 impl wire::Extra for News {
     const NUMBER: u32 = 1_000;
+}
+
+pub fn other_key() -> Identity {
+    Identity::from_seed([201; 32])
 }
 
 pub fn snapshot_key() -> Identity {
@@ -166,6 +172,9 @@ impl Bureau {
             Up::TryInbox(_) if !self.services.is_empty() => {
                 (Down::NoSuchService { listed: Vec::new() }, Duration::ZERO, 0)
             }
+            Up::Successions(_) => {
+                (Down::Successions(self.successions.clone(), self.head(self.snapshot).0.into()), Duration::ZERO, 0)
+            }
             Up::Feedback(feedback) => return self.feedback.push(feedback),
             Up::Contacts => (
                 Down::Contacts(Contacts::sample(self.named.as_ref().unwrap_or(&self.listed).iter(), 0)),
@@ -202,7 +211,7 @@ impl Bureau {
             anchor_count: anchors.count(),
             relays_root: merkle::root(&volunteers.iter().map(Entry::leaf).collect::<Vec<_>>()),
         };
-        (head.sign(&if self.forges_heads { Identity::from_seed([201; 32]) } else { snapshot_key() }), anchors)
+        (head.sign(&if self.forges_heads { other_key() } else { snapshot_key() }), anchors)
     }
 
     fn lease(&mut self, circuit: Handle, request: &LeaseRequest, now: Stamp) -> Down {

@@ -12,6 +12,7 @@ mod exposure;
 mod history;
 mod home;
 mod instances;
+mod keys;
 mod links;
 mod places;
 mod printing;
