@@ -43,3 +43,5 @@ The seeded model had its own copy of the rule for holds with dates, which left o
 | A salvage under a later hold brought back a segment that 0.8.0 had deleted. | The tree keeps a deleted segment's tiles, so the very same one is known again. A restore from an older copy has no such tree, and a copy with only its start has another last tile. Those are left. |
 
 A lost segment with the day and first leaf of a kept one still comes back. A segment with no stamp has nothing else that a ledger could name, and sparing neither would hide what 0.8.0 served.
+
+A restore under a later hold also brought back what another copy of the folder had pruned under 0.8.0. That release's shards told any folder which history each pruning was in, and the conversion had dropped that. It now notes them in the folder before it converts.

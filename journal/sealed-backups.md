@@ -28,3 +28,6 @@ At first a retired key could do the same, since a restore tries every key that t
 So the note names the key too, and each copy must open with the key that signed the backup, or a later one. Binding the copies' hashes into the signature would have refused a backup that broke off.
 
 A backup's `archive` is still the stores' own objects, under a key that never changes.
+
+**A backup that was moved** had no such note, so a forger could strip its signature or put a retired key's in its place. A flag for every unsigned backup would break 0.8.0's restore. Two narrower rules do not:
+a network that 0.9.0 founded has never had an unsigned one, and after a change of keys and a new backup an older one is no longer what she expects. Left are a network that 0.8.0 ran and whose keys have not changed since, and a forgery that poses as a replica's folder.

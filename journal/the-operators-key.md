@@ -49,4 +49,4 @@ So `verify` now fails it, and the reader who knows that her file is older says s
 
 **Nodes' keys.** An anchor's key is its name in snapshots and surveys, and a replica's is its seat, so none can change in place. The commands that replace a node were enough. What lacked was knowing which were left, so `status` names them, and a test replaces all ten nodes of a running network.
 
-**Left.** The directory's key still takes a second change, since a reporter needs it before she can ask anybody for a succession.
+The directory's key then still took a second change. [Reporters now follow it too](following-the-directorys-key.md).

@@ -16,3 +16,6 @@ So a follower still uses up its reserve, which `known_issue_one_follower_keeps_i
 
 Then a replica whose writes failed deleted the files that another's later save had removed, if that left room to catch up. But another program could take that room first.
 Its disk then stayed unfit for a restore, in 3 runs of 3 of a second independent test. That is worse than a full disk. A third try would need a restore that can tell those deletions from damage.
+
+Two more were thought through, and not built. A file of ballast frees only its own size, and the follower needs room for all that it missed before it reaches the prune.
+Emptying the disk by itself is the second try again, with more lost. The runbook leaves that step to the operator, who can see that the others are sound.

@@ -11,3 +11,6 @@ Cases: `witnesses/rerun-replaces-witness-again`, `backups/replace-witness-again-
 **Test.** `a_second_replacement_waits_for_the_first_and_a_second_try_replaces_nothing` and `the_first_witnesses_of_an_upgrade`, in `cli/tests/orders/`.
 
 **Cost.** None.
+
+**The case later failed for another reason.** `status` called the new witness cut off from the bureau. The first guess was the rarer pings between nodes. But an idle endpoint reads no witness, so it tried the old one's key at the new one's address.
+It now reads the set beside its pings, and pings again if that has changed. The test is `the_first_status_after_a_replacement_in_place_calls_no_witness_cut_off`.

@@ -11,3 +11,5 @@ Case: `operator/restore-puts-back-retired-key`. The independent test of 0.7.0's 
 **Test.** `a_restore_learns_of_a_change_of_keys_from_its_source`, in `cli/tests/orders/outdated.rs`.
 
 **Cost.** Between the two commands, the witnesses take the earlier key again.
+
+**Later.** The mark is gone. A change of keys needs no earlier secret now, and [never lists an old key again](../following-the-directorys-key.md).
