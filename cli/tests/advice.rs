@@ -47,7 +47,9 @@ fn she_is_told_beforehand_and_may_send_anyway_and_the_operator_learns_nothing_of
     assert_eq!(audit.code, Some(1), "{audit:?}");
 
     fs::write(network.path("sites.txt"), "\u{feff}\"Lisbon, PT\"\r\n\r\n-33.9,18.4\r\n").unwrap();
-    let (told, _) = until(&network, &["admin", "advise", "sites.txt"], |told| told["sites"].is_array());
+    let (told, _) =
+        until(&network, &["admin", "advise", "sites.txt", "--choose", "2"], |told| told["sites"].is_array());
+    assert_eq!((&told["chosen"], &told["sites"][0]["volunteers"]), (&json!([]), &json!(0)));
     assert_eq!(
         (&told["refused"], &told["sites"][1]["bureau"], &told["sites"][0]["bureau"]),
         (&json!(0), &json!(0), &json!(0))

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use alibi_planner::{Gains, GetGains};
-use alibi_proof::Point;
+use alibi_planner::{Gains, Siting};
 use anyhow::Context;
 use futures_util::future::try_join_all;
 
@@ -14,10 +13,10 @@ const PATIENCE: Duration = Duration::from_secs(600);
 
 impl Session {
     /// The sum of all the planners' counts. Each serves its own towns, so none may be missing.
-    pub async fn gains(&self, sites: Vec<Point>) -> anyhow::Result<Gains> {
-        let (mut sum, question) = (Gains { sites: vec![[0.0; 2]; sites.len()], ..Gains::default() }, GetGains(sites));
+    pub async fn gains(&self, siting: &Siting) -> anyhow::Result<Gains> {
+        let mut sum = Gains { sites: vec![Default::default(); siting.sites.len()], ..Gains::default() };
         let ask = async |planner| {
-            let gains = self.node.call(planner, &question, PATIENCE).await;
+            let gains = self.node.call(planner, siting, PATIENCE).await;
             gains.with_context(|| format!("the planner at {} does not answer; start it, or revoke it", planner.address))
         };
         for gains in try_join_all(self.view().await?.roster.planners().into_iter().map(ask)).await? {

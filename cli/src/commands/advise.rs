@@ -1,4 +1,4 @@
-//! `alibi admin advise`: where the next landmark or bureau would serve the most refused reporters.
+//! `alibi admin advise`: where landmarks, bureaus and volunteers would serve the most refused reporters.
 
 use std::cmp::Reverse;
 use std::io::{Write, stdout};
@@ -7,45 +7,102 @@ use std::path::{Path, PathBuf};
 use alibi_base::{BadInput, files};
 use alibi_operator::Session;
 use alibi_places::{Location, locate};
-use alibi_planner::Gains;
-use serde_json::json;
+use alibi_planner::{Addition, Gains, Siting};
+use serde::Serialize;
 
 #[derive(Clone, clap::Args)]
 pub struct Advise {
     /// A text file of the sites where you could rent a host, one a line: a city such as "Accra, GH", or LAT,LON
     sites: PathBuf,
+    /// Choose up to so many landmarks and bureaus, each for what it adds to those before it
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    choose: u8,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
 }
 
+/// Estimated numbers of reporters.
+#[derive(Serialize)]
+struct Advice<'a> {
+    refused: u64,
+    withheld: u64,
+    chosen: Vec<Choice<'a>>,
+    /// Beside those that were chosen.
+    sites: Vec<Site<'a>>,
+}
+
+#[derive(Serialize)]
+struct Choice<'a> {
+    name: &'a str,
+    add: String,
+    serves: u64,
+}
+
+#[derive(Serialize)]
+struct Site<'a> {
+    name: &'a str,
+    landmark: u64,
+    bureau: u64,
+    volunteers: u64,
+}
+
 impl Advise {
     pub async fn run(self, session: Session) -> anyhow::Result<()> {
         let sites = read_sites(&self.sites)?;
-        let gains = session.gains(sites.iter().map(|site| site.point).collect()).await?;
-        let whole = |count: f32| count.round() as u64;
-        let (refused, withheld) = (whole(gains.refused), whole(gains.withheld));
-        let mut rows =
-            Vec::from_iter(sites.iter().zip(gains.sites).map(|(site, gains)| (&site.name, gains.map(whole))));
-        rows.sort_by_key(|&(_, [landmark, bureau])| Reverse(landmark.max(bureau)));
-        if self.json {
-            let row = |(name, [landmark, bureau]): (_, [u64; 2])| json!({ "name": name, "landmark": landmark, "bureau": bureau });
-            let sites = Vec::from_iter(rows.into_iter().map(row));
-            return Ok(writeln!(stdout(), "{}", json!({ "refused": refused, "withheld": withheld, "sites": sites }))?);
+        let advice = advise(&sites, self.choose.into(), async |siting| session.gains(siting).await).await?;
+        Ok(if self.json { writeln!(stdout(), "{}", serde_json::to_string(&advice)?) } else { advice.print() }?)
+    }
+}
+
+async fn advise(
+    sites: &[Location],
+    most: usize,
+    ask: impl AsyncFn(&Siting) -> anyhow::Result<Gains>,
+) -> anyhow::Result<Advice<'_>> {
+    let whole = |count: f32| count.round() as u64;
+    let mut siting = Siting { sites: sites.iter().map(|site| site.point).collect(), made: Vec::new() };
+    let (mut gains, mut chosen) = (ask(&siting).await?, Vec::new());
+    let (refused, withheld) = (whole(gains.refused), whole(gains.withheld));
+    while chosen.len() < most {
+        let offers = sites.iter().zip(&gains.sites).flat_map(|(site, &[landmark, bureau, _])| {
+            [(whole(landmark), site, Addition::Landmark), (whole(bureau), site, Addition::Bureau)]
+        });
+        let Some((serves @ 1.., site, addition)) = offers.min_by_key(|offer| Reverse(offer.0)) else { break };
+        chosen.push(Choice { name: &site.name, add: addition.to_string(), serves });
+        siting.made.push((site.point, addition));
+        gains = ask(&siting).await?;
+    }
+    let mut sites = Vec::from_iter(sites.iter().zip(gains.sites).map(|(site, gains)| {
+        let [landmark, bureau, volunteers] = gains.map(whole);
+        Site { name: &site.name, landmark, bureau, volunteers }
+    }));
+    sites.sort_by_key(|site| Reverse(site.most()));
+    Ok(Advice { refused, withheld, chosen, sites })
+}
+
+impl Site<'_> {
+    fn most(&self) -> u64 {
+        self.landmark.max(self.bureau).max(self.volunteers)
+    }
+}
+
+impl Advice<'_> {
+    fn print(&self) -> std::io::Result<()> {
+        let (Self { refused, withheld, chosen, sites }, mut out) = (self, stdout());
+        writeln!(out, "About {refused} refused reporters were weighed, and {withheld} in small groups were left out.")?;
+        for Choice { name, add, serves } in chosen {
+            writeln!(out, "Add a {add} at {name}, for about {serves} of them.")?;
         }
-        writeln!(
-            stdout(),
-            "About {refused} refused reporters were weighed, and {withheld} in small groups were left out."
-        )?;
-        rows.retain(|(_, gains)| *gains != [0; 2]);
-        if rows.is_empty() {
-            return Ok(writeln!(stdout(), "None of these sites would serve any of those who were weighed.")?);
+        let whom = if chosen.is_empty() { "of those who were weighed" } else { "of the rest" };
+        if sites.iter().all(|site| site.most() == 0) {
+            return writeln!(out, "None of these sites would serve any {whom}.");
         }
-        writeln!(stdout(), "Each site, by itself, would serve about so many of them:\nLandmark  Bureau  Site")?;
-        for (name, [landmark, bureau]) in rows {
-            writeln!(stdout(), "{landmark:8}  {bureau:6}  {name}")?;
-        }
-        Ok(())
+        writeln!(out, "Each, by itself, would serve about so many {whom}:\nLandmark  Bureau  Volunteers  Site")?;
+        let row = |Site { name, landmark, bureau, volunteers }: &Site| {
+            writeln!(out, "{landmark:8}  {bureau:6}  {volunteers:10}  {name}")
+        };
+        sites.iter().filter(|site| site.most() > 0).try_for_each(row)
     }
 }
 
@@ -63,4 +120,25 @@ fn read_sites(path: &Path) -> Result<Vec<Location>, BadInput> {
     let site =
         |(number, line): (u32, &str)| locate(line).map_err(|why| files::blame(path, format!("line {number}: {why}")));
     lines.into_iter().map(site).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_set_leaves_out_a_site_whose_reporters_another_serves() {
+        let sites = ["Lisbon, PT", "Porto, PT", "Accra, GH"].map(|name| locate(name).unwrap());
+        // The first two serve the same reporters.
+        let ask = async |siting: &Siting| {
+            let left = |site: usize| f32::from(siting.made.iter().all(|made| made.0 != siting.sites[site]));
+            let iberia = left(0) * left(1);
+            let sites = vec![[90.0 * iberia, 0.0, 0.0], [80.0 * iberia, 0.0, 0.0], [0.0, 30.0 * left(2), 7.0]];
+            Ok(Gains { refused: 90.0 * iberia + 30.0 * left(2) + 7.0, withheld: 0.0, sites })
+        };
+        let Advice { refused, chosen, sites: rest, .. } = advise(&sites, 3, ask).await.unwrap();
+        let chosen = Vec::from_iter(chosen.iter().map(|it| (it.name, &*it.add, it.serves)));
+        assert_eq!(chosen, [(&*sites[0].name, "landmark", 90), (&*sites[2].name, "bureau", 30)]);
+        assert_eq!((refused, rest[0].name, rest[0].volunteers), (127, &*sites[2].name, 7));
+    }
 }

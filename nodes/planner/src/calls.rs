@@ -4,12 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use alibi_base::PublicKey;
-use alibi_proof::Point;
 use alibi_protocol::advice::{Answer, Request, Timing};
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
-use crate::{Alarm, Briefing, Gains, Lot, Report};
+use crate::{Alarm, Briefing, Gains, Lot, Report, Siting};
 
 /// The reply comes with the CPU time that it took.
 #[derive(Serialize, Deserialize)]
@@ -38,12 +37,8 @@ impl Call for GetAlarms {
     type Reply = BTreeSet<Alarm>;
 }
 
-/// The operator's question, whom a landmark or a bureau at each of these sites would serve.
-#[derive(Serialize, Deserialize)]
-pub struct GetGains(pub Vec<Point>);
-
-impl Call for GetGains {
-    const NAME: &str = "planner.gains";
+impl Call for Siting {
+    const NAME: &str = "planner.siting";
     type Reply = Gains;
 }
 

@@ -7,9 +7,8 @@ use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use crate::{Admission, Demand, Gains, Lot, Map, Planning};
+use crate::{Admission, Demand, Gains, Lot, Map, Planning, Siting};
 use alibi_net::clock::cost_of;
-use alibi_proof::Point;
 use alibi_protocol::advice::{Answer, Request};
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use tokio::sync::oneshot;
@@ -121,10 +120,10 @@ impl Desk {
     }
 
     /// It works on a thread of its own, and holds the map only to copy it.
-    pub async fn gains(self: Arc<Self>, sites: Vec<Point>) -> Gains {
+    pub async fn gains(self: Arc<Self>, siting: Siting) -> Gains {
         let work = move || {
             let sketch = self.map.read().sketch();
-            self.demand.gains(&Planning::new(self.planning.settings), sketch, &sites)
+            self.demand.gains(&Planning::new(self.planning.settings), sketch, &siting)
         };
         tokio::task::spawn_blocking(work).await.expect("the work neither panics nor is cancelled")
     }

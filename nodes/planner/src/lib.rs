@@ -18,10 +18,10 @@ mod planning;
 mod tests;
 
 pub use admission::Admission;
-pub use calls::{GetAlarms, GetGains, ReadsDirectory};
+pub use calls::{GetAlarms, ReadsDirectory};
 pub use desk::NEWS_EVERY;
 pub use hub::sample_feedback;
 pub use map::{Alarm, Area, Briefing, Map, Report, Way};
 pub use node::run;
 pub use planners::{Planners, own_and_others, ranked};
-pub use planning::{Demand, Gains, Lot, Planning, Settings, Settings as Config};
+pub use planning::{Addition, Demand, Gains, Lot, Planning, Settings, Settings as Config, Siting};

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::MissedTickBehavior;
 
 use crate::Config;
-use crate::calls::{Ask, GetAlarms, GetGains, News, ReadsDirectory, Survey, Tell};
+use crate::calls::{Ask, GetAlarms, News, ReadsDirectory, Survey, Tell};
 use crate::desk::Desk;
 use crate::hub::Hub;
 use crate::intake::Intake;
@@ -58,7 +58,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             }
         });
         let desk = planner.0.clone();
-        node.serve(is_operator, move |_, GetGains(sites)| desk.clone().gains(sites));
+        node.serve(is_operator, move |_, siting| desk.clone().gains(siting));
         tracing::info!(%address, "planning");
 
         // This loop runs on the main thread, which serves no calls, so it may wait for the map.

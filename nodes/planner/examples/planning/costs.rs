@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use alibi_base::{Peer, codec};
 use alibi_planner::ranked;
-use alibi_planner::{Demand, Lot, Map, Planning, Settings};
+use alibi_planner::{Demand, Lot, Map, Planning, Settings, Siting};
 use alibi_protocol::advice::Request;
 use alibi_records::snapshot::Entry;
 use alibi_world::World;
@@ -55,8 +55,8 @@ fn advice(map: &Map, settings: Settings, requests: &[Request]) {
         demand.note(&planning, map, &request, Lot::new(&client, &request.goal.policy), &answer);
     }
     let (sites, start) = (alibi_world::sites(), cpu_time());
-    let gains =
-        demand.gains(&Planning::new(settings), map.sketch(), &Vec::from_iter(sites.iter().map(|it| point(it.place))));
+    let siting = Siting { sites: sites.iter().map(|it| point(it.place)).collect(), made: Vec::new() };
+    let gains = demand.gains(&Planning::new(settings), map.sketch(), &siting);
     println!(
         "advice on {:.0} refused clients, with {:.0} withheld: {:.1?}",
         gains.refused,

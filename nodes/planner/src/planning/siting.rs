@@ -1,4 +1,4 @@
-//! Where one more landmark or bureau would serve the most of those who were refused.
+//! Where one more landmark or bureau, or a few volunteers, would serve the most of those who were refused.
 //!
 //! A planner is never told who asks. It counts refused reporters in *groups*, by their area, countries and bureau, and only
 //! sums over groups ever leave it. A small group is in no sum, since the sites that help it would show where it is.
@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 
 use alibi_base::{Hash, PublicKey};
 use alibi_proof::{Disc, Point, Policy};
-use alibi_protocol::advice::{Answer, Cause, Goal, LastMile, Purpose, RelayId, Request};
+use alibi_protocol::advice::{Answer, Cause, FEWEST_HOPS, Goal, LastMile, Purpose, RelayId, Request};
 use alibi_records::snapshot::{CircuitKey, Entry, Kind};
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ use super::Planning;
 use super::forecast::Forecaster;
 use super::setting::Setting;
 use super::whereabouts::{Basis, Whereabouts};
-use crate::map::{Area, Map, Node, Traffic};
+use crate::map::{Area, Map, Traffic};
 
 /// A group counts only once it has shown so many lots, and so has at least so many reporters.
 const FEWEST_LOTS: u32 = 5;
@@ -28,6 +28,8 @@ const MOST_WEIGHED: usize = 2_000;
 const COUNTED_S: u32 = 7 * 86_400;
 const SWEEP_EVERY_S: u32 = 3_600;
 const SITE_RADIUS_M: u32 = 1_000;
+/// A supposed node has room for all.
+const SUPPOSED_CAPACITY: u32 = 1_000_000;
 
 /// One of 64 numbers, drawn from a reporter's key and policy. Many reporters share each, so it names none.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -58,14 +60,32 @@ struct Lots {
 #[derive(Default)]
 pub struct Demand(Mutex<(HashMap<Group, Lots>, u32)>);
 
+/// What could be put at a site.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, strum::Display)]
+#[strum(serialize_all = "lowercase")]
+pub enum Addition {
+    Landmark,
+    Bureau,
+    /// Enough for a whole circuit.
+    Volunteers,
+}
+
+/// The operator's question, whom an addition at each of these sites would serve.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Siting {
+    pub sites: Vec<Point>,
+    /// What is taken to be there already.
+    pub made: Vec<(Point, Addition)>,
+}
+
 /// Estimated numbers of reporters.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Gains {
     /// Those who were weighed and would still be refused, and those who were left out.
     pub refused: f32,
     pub withheld: f32,
-    /// For each site, those whom a landmark there would serve, and those whom a bureau would.
-    pub sites: Vec<[f32; 2]>,
+    /// For each site, those whom each of [`Addition::ALL`] would serve.
+    pub sites: Vec<[f32; Addition::ALL.len()]>,
 }
 
 impl Gains {
@@ -75,6 +95,12 @@ impl Gains {
 impl Lots {
     fn all(&self) -> u64 {
         self.by_last_mile.iter().fold(0, |all, some| all | some)
+    }
+
+    fn cases<'a>(&self, group: &'a Group) -> impl Iterator<Item = Case<'a>> {
+        let each = reporters(self.all()) / self.by_last_mile.map(reporters).iter().sum::<f32>();
+        let shown = LastMile::ALL.into_iter().zip(self.by_last_mile).filter(|it| it.1 != 0);
+        shown.map(move |(last_mile, lots)| Case { group, last_mile, reporters: each * reporters(lots) })
     }
 }
 
@@ -113,71 +139,105 @@ impl Demand {
         })
     }
 
-    /// What each site would gain by itself. It takes seconds, so `map` is a [`Map::sketch`], and `planning` is no other's.
-    pub fn gains(&self, planning: &Planning, mut map: Map, sites: &[Point]) -> Gains {
+    /// What each addition would gain by itself, beside those that are taken as made. It takes seconds, so `map` is a
+    /// [`Map::sketch`], and `planning` is no other's.
+    pub fn gains(&self, planning: &Planning, mut map: Map, Siting { sites, made }: &Siting) -> Gains {
         let mut groups = Vec::from_iter(self.0.lock().0.clone());
         groups.sort_by_key(|(_, lots)| lots.all().count_zeros());
         let large = groups.partition_point(|(_, lots)| lots.all().count_ones() >= FEWEST_LOTS);
         let withheld = groups.drain(large.min(MOST_WEIGHED)..).map(|(_, lots)| reporters(lots.all())).sum();
 
-        let sites = Vec::from_iter(sites.iter().take(Gains::MOST_SITES).enumerate().map(supposed));
-        sites.iter().flatten().for_each(|entry| map.list(entry));
-        let listed = |entry: &Entry| map.find(&entry.key).expect("it has just been listed");
-        let sites = Vec::from_iter(sites.iter().map(|site| site.each_ref().map(listed)));
-        let mut gains = Gains { refused: 0.0, withheld, sites: vec![[0.0; 2]; sites.len()] };
-        for (group, lots) in &groups {
-            let each = reporters(lots.all()) / lots.by_last_mile.map(reporters).iter().sum::<f32>();
-            for (last_mile, lots) in LastMile::ALL.into_iter().zip(lots.by_last_mile).filter(|it| it.1 != 0) {
-                let Some(helps) = helps(planning, &map, group, last_mile, &sites) else { continue };
-                let count = each * reporters(lots);
-                gains.refused += count;
-                let helped = gains.sites.iter_mut().flatten().zip(helps.into_iter().flatten()).filter(|it| it.1);
-                helped.for_each(|(gain, _)| *gain += count);
-            }
-        }
-        gains
+        let made = made.iter().take(Gains::MOST_SITES).zip(Gains::MOST_SITES..);
+        made.flat_map(|(&(site, addition), number)| addition.at(site, number)).for_each(|entry| map.list(&entry));
+        let mut cases = Vec::from_iter(groups.iter().flat_map(|(group, lots)| lots.cases(group)));
+        cases.retain(|case| !case.is_served(planning, &map, &[], None));
+
+        let sites = &sites[..sites.len().min(Gains::MOST_SITES)];
+        let all = |addition: Addition| Vec::from_iter((0..).zip(sites).map(|(number, &it)| addition.at(it, number)));
+        let by_addition = Addition::ALL.map(|addition| match addition {
+            Addition::Volunteers => by_volunteers(planning, &mut map, &cases, &all(addition)),
+            _ => by_anchors(planning, &mut map, &cases, &all(addition).concat()),
+        });
+        let sites = (0..sites.len()).map(|site| by_addition.each_ref().map(|gains| gains[site])).collect();
+        Gains { refused: count(cases.iter()), withheld, sites }
     }
 }
 
-/// A landmark and a bureau at a site.
-fn supposed((number, &site): (usize, &Point)) -> [Entry; 2] {
-    let (surveyed, steady) = (Disc::new(site, SITE_RADIUS_M), true);
-    // No real bureau's name has a line break.
-    let name = format!("\n{number}");
-    [Kind::Landmark { surveyed, steady, root: None }, Kind::Endpoint { name, surveyed, steady, root: None }].map(
-        |kind| {
-            let (key, address) = (PublicKey(Hash::of("alibi site", &(number, &kind)).0), SocketAddr::from(([0; 4], 0)));
-            Entry { key, address, circuit_key: CircuitKey([0; 32]), operator: key, capacity: u32::MAX, kind }
-        },
-    )
+impl Addition {
+    pub const ALL: [Self; 3] = [Self::Landmark, Self::Bureau, Self::Volunteers];
+
+    /// Its nodes, which are unlike those of any other number.
+    fn at(self, site: Point, number: usize) -> Vec<Entry> {
+        let (surveyed, steady) = (Disc::new(site, SITE_RADIUS_M), true);
+        let kinds = match self {
+            Self::Landmark => vec![Kind::Landmark { surveyed, steady, root: None }],
+            // No real bureau's name has a line break.
+            Self::Bureau => vec![Kind::Endpoint { name: format!("\n{number}"), surveyed, steady, root: None }],
+            Self::Volunteers => vec![Kind::Volunteer { claimed: site, ipv6: None }; FEWEST_HOPS],
+        };
+        let entry = |(kind, copy): (Kind, u8)| {
+            let key = PublicKey(Hash::of("alibi site", &(number, &kind, copy)).0);
+            let (address, capacity) = (SocketAddr::from(([0; 4], 0)), SUPPOSED_CAPACITY);
+            Entry { key, address, circuit_key: CircuitKey([0; 32]), operator: key, capacity, kind }
+        };
+        kinds.into_iter().zip(0..).map(entry).collect()
+    }
 }
 
-/// Whether each site's landmark, and its bureau, would serve a group. `None` if the group needs neither.
-fn helps(
-    planning: &Planning,
-    map: &Map,
-    group: &Group,
+/// Those of a group who have one kind of connection.
+struct Case<'a> {
+    group: &'a Group,
     last_mile: LastMile,
-    sites: &[[&Node; 2]],
-) -> Option<Vec<[bool; 2]>> {
-    let goal =
-        Goal { town: Some(group.area.middle()).into(), endpoint: PublicKey([0; 32]), policy: group.policy.clone() };
-    let without = |shunned: Vec<RelayId>| Request { shunned, ..Request::forecast(goal.clone(), last_mile) };
-    let others = |kept: Option<RelayId>| sites.iter().map(|site| site[0].id()).filter(|&id| Some(id) != kept).collect();
-    let as_it_is = without(others(None));
-    let her = Whereabouts::new(map, &as_it_is);
-    let present = Forecaster::new(planning, map, &as_it_is, her);
-    let mut bureaus = present.bureaus();
-    bureaus.retain(|bureau| match &group.bureau {
-        Some(name) => bureau.entry.endpoint_name() == Some(name),
-        None => sites.iter().all(|site| site[1].id() != bureau.id()),
-    });
-    let reaches = |shunned| Forecaster::new(planning, map, &without(shunned), her).reaches(&bureaus);
-    (!present.reaches(&bureaus)).then(|| {
-        let has_hope = reaches(Vec::new());
-        let helps = |[landmark, bureau]: &[&Node; 2]| {
-            [has_hope && reaches(others(Some(landmark.id()))), group.bureau.is_none() && present.reaches(&[bureau])]
+    reporters: f32,
+}
+
+impl Case<'_> {
+    /// Whether they could prove without the `shunned` relays: to that one bureau, or else to any that they would send to.
+    fn is_served(&self, planning: &Planning, map: &Map, shunned: &[RelayId], only: Option<&Entry>) -> bool {
+        let Group { area, policy, bureau: named } = self.group;
+        let goal = Goal { town: Some(area.middle()).into(), endpoint: PublicKey([0; 32]), policy: policy.clone() };
+        let request = Request { shunned: shunned.to_vec(), ..Request::forecast(goal, self.last_mile) };
+        let forecaster = Forecaster::new(planning, map, &request, Whereabouts::new(map, &request));
+        let mut bureaus = only.map_or_else(|| forecaster.bureaus(), |it| Vec::from_iter(map.find(&it.key)));
+        bureaus.retain(|bureau| named.as_ref().is_none_or(|name| bureau.entry.endpoint_name() == Some(name)));
+        forecaster.reaches(&bureaus)
+    }
+}
+
+fn count<'a>(cases: impl Iterator<Item = &'a Case<'a>>) -> f32 {
+    cases.fold(0.0, |sum, case| sum + case.reporters)
+}
+
+/// Does some work on a map that has these nodes too.
+fn beside<T>(map: &mut Map, entries: &[Entry], work: impl FnOnce(&Map) -> T) -> T {
+    entries.iter().for_each(|entry| map.list(entry));
+    let done = work(map);
+    entries.iter().for_each(|entry| map.unlist(&entry.key));
+    done
+}
+
+/// Those whom all these nodes together would serve, who are the only ones that some of them could.
+fn hopeful<'a>(planning: &Planning, map: &Map, cases: &'a [Case<'a>]) -> Vec<&'a Case<'a>> {
+    cases.iter().filter(|case| case.is_served(planning, map, &[], None)).collect()
+}
+
+/// Each anchor that comes or goes outdates every policy's limits, so all are listed at once, and the others are left out.
+fn by_anchors(planning: &Planning, map: &mut Map, cases: &[Case], anchors: &[Entry]) -> Vec<f32> {
+    beside(map, anchors, |map| {
+        let hopeful = hopeful(planning, map, cases);
+        let gain = |anchor: &Entry| {
+            let bureau = anchor.endpoint_name().map(|_| anchor);
+            let others = anchors.iter().filter(|other| other.key != anchor.key && bureau.is_none());
+            let shunned = Vec::from_iter(others.map(|other| RelayId::from(&other.key)));
+            count(hopeful.iter().copied().filter(|case| case.is_served(planning, map, &shunned, bureau)))
         };
-        sites.iter().map(helps).collect()
+        anchors.iter().map(gain).collect()
     })
+}
+
+/// A place's least times take no heed of who is shunned, so each site's volunteers are listed in turn.
+fn by_volunteers(planning: &Planning, map: &mut Map, cases: &[Case], sites: &[Vec<Entry>]) -> Vec<f32> {
+    let hopeful = beside(map, &sites.concat(), |map| hopeful(planning, map, cases));
+    let gain = |map: &Map| count(hopeful.iter().copied().filter(|case| case.is_served(planning, map, &[], None)));
+    sites.iter().map(|volunteers| beside(map, volunteers, gain)).collect()
 }

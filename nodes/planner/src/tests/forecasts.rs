@@ -3,7 +3,7 @@
 use alibi_protocol::advice::{Cause, Forecast, LastMile, Purpose};
 
 use super::*;
-use crate::{Demand, Gains, Lot};
+use crate::{Addition, Demand, Gains, Lot, Siting};
 
 const SETUBAL: (f64, f64) = (38.6, -8.9);
 
@@ -67,29 +67,52 @@ fn a_refusal_names_the_least_to_waive_and_the_plan_then_has_no_relay_there() {
     assert!(plan.relays.iter().all(|it| request.goal.policy.countries_touched(it.place().into()).is_empty()));
 }
 
+const SYDNEY: (f64, f64) = (-33.9, 151.2);
+const SANTIAGO: (f64, f64) = (-33.4, -70.7);
+const SINGAPORE: (f64, f64) = (1.3, 103.8);
+
 /// After so many reporters in Sydney have each been refused ten times.
 fn gains(reporters: u32, any_bureau: bool) -> Gains {
-    let (sydney, santiago, singapore) = ((-33.9, 151.2), (-33.4, -70.7), (1.3, 103.8));
+    gains_beside(reporters, any_bureau, SYDNEY, &[])
+}
+
+/// The same, with the three nearest volunteers in some place, and some additions taken as made.
+fn gains_beside(reporters: u32, any_bureau: bool, volunteers: (f64, f64), made: &[((f64, f64), Addition)]) -> Gains {
     let (mut network, demand) = (Iberia::new(|_, _| {}), Demand::default());
-    (200..203).for_each(|number| network.map.list(&volunteer(number, sydney)));
-    let request = Request { any_bureau, ..Request::new(goal(sydney, &["CN"], false)) };
+    (200..203).for_each(|number| network.map.list(&volunteer(number, volunteers)));
+    let request = Request { any_bureau, ..Request::new(goal(SYDNEY, &["CN"], false)) };
     for reporter in (0..10 * reporters).map(|number| key(number % reporters)) {
         let (answer, lot) = (network.answer(&request), Lot::new(&reporter, &request.goal.policy));
         demand.note(&network.planning, &network.map, &request, lot, &answer);
     }
-    demand.gains(&Planning::new(Settings::default()), network.map.sketch(), &[santiago, singapore, sydney].map(point))
+    let (sites, made) = ([SANTIAGO, SINGAPORE, SYDNEY].map(point), made.iter().map(|it| (point(it.0), it.1)));
+    let siting = Siting { sites: sites.into(), made: made.collect() };
+    demand.gains(&Planning::new(Settings::default()), network.map.sketch(), &siting)
 }
 
 #[test]
 fn the_operator_is_told_which_sites_would_serve_those_who_were_refused() {
     let Gains { refused, withheld, sites } = gains(30, false);
     assert!((24.0..37.0).contains(&refused) && withheld == 0.0, "{refused}");
-    assert_eq!(sites, [[refused, 0.0], [0.0; 2], [0.0; 2]]);
-    assert_eq!(gains(30, true).sites, [[refused; 2], [0.0; 2], [0.0, refused]]);
+    assert_eq!(sites, [[refused, 0.0, 0.0], [0.0; 3], [0.0; 3]]);
+    assert_eq!(gains(30, true).sites, [[refused, refused, 0.0], [0.0; 3], [0.0, refused, 0.0]]);
+}
+
+#[test]
+fn those_whom_a_chosen_site_serves_count_for_no_other() {
+    let Gains { refused, sites, .. } = gains_beside(30, true, SYDNEY, &[(SANTIAGO, Addition::Landmark)]);
+    assert_eq!((refused, sites), (0.0, vec![[0.0; 3]; 3]));
+}
+
+#[test]
+fn volunteers_are_wanted_where_a_bureau_is_near_and_no_relay() {
+    let Gains { refused, sites, .. } = gains_beside(30, true, MADRID, &[(SYDNEY, Addition::Bureau)]);
+    assert!(refused > 0.0);
+    assert_eq!(Vec::from_iter(sites.iter().map(|site| site[2])), [0.0, 0.0, refused]);
 }
 
 #[test]
 fn no_site_shows_a_gain_from_a_few_reporters_however_often_they_ask() {
     let Gains { refused, withheld, sites } = gains(4, true);
-    assert_eq!((refused, withheld.round(), sites), (0.0, 4.0, vec![[0.0; 2]; 3]));
+    assert_eq!((refused, withheld.round(), sites), (0.0, 4.0, vec![[0.0; 3]; 3]));
 }
