@@ -1,8 +1,8 @@
 // Writing an item, adding files, and posting it.
 
-import { Unanswered, byId, call, chip, count, el, isAsPicked, isReadable, keepDrafts, size } from "../../web/page/web.js";
+import { Unanswered, byId, call, chip, count, el, isAsPicked, isReadable, keepDrafts, redraw, size } from "../../web/page/web.js";
 import { hasPolicy, inWords, policy, settled, unadded } from "./countries.js";
-import { attempt, onSubmit, redraw } from "./view.js";
+import { attempt, onSubmit } from "./view.js";
 
 /** @typedef {{path: string, file: File, again?: () => Promise<File>}} Found */
 

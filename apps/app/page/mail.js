@@ -1,9 +1,9 @@
 // Her items, and her editors' replies.
 
-import { byId, call, count, el, size, when } from "../../web/page/web.js";
+import { badge, byId, call, count, el, redraw, size, when } from "../../web/page/web.js";
 import { drawsOn, writeAgain } from "./compose.js";
 import { inWords, settled } from "./countries.js";
-import { attempt, onSubmit, redraw, sentence, why } from "./view.js";
+import { attempt, onSubmit, sentence, why } from "./view.js";
 
 /** @import { Asking, Facts, Fallen, Posted, Reply, Sending, Stored, View } from "./view.js" */
 
@@ -24,7 +24,10 @@ export function showMail(view, home) {
   byId("stranded", HTMLElement).hidden = !view.is_stranded;
 
   const known = new Map(items.map((item) => [item.id, item]));
-  const replies = home.replies.map((reply) => ({ reply, opening: known.get(reply.item)?.opening, posted_ms: known.get(reply.item)?.posted_ms ?? home.answered_ms[reply.item] }));
+  const replies = home.replies.map((reply) => {
+    const item = known.get(reply.item ?? "");
+    return { reply, opening: item?.opening, posted_ms: item?.posted_ms ?? home.answered_ms[reply.item ?? ""] };
+  });
   redraw(byId("replies", HTMLElement), replies.reverse(), drawReply);
   byId("no-replies", HTMLElement).hidden = home.replies.length > 0;
   Object.assign(byId("replies-policy", HTMLElement), {
@@ -36,9 +39,6 @@ export function showMail(view, home) {
 
 /** As an editor's page names it. @param {string} id */
 const short = (id) => `item ${id.slice(0, 6)}`;
-
-/** @type {(tone: string, words: string) => HTMLElement} */
-const badge = (tone, words) => el("span", { className: `badge ${tone}` }, words);
 
 /** @type {(kind: string, words: string, work: () => Promise<unknown>) => HTMLElement} */
 const action = (kind, words, work) => el("button", { className: `plain ${kind}`, onclick: () => attempt(outbox, work) }, words);
@@ -130,7 +130,7 @@ function drawReply({ reply: { id, item, editor, story, written_ms, message, file
       el("h3", { className: "text" }, editor),
       el("span", { className: "quiet grow text" }, `on ${story}`),
       el("span", { className: "quiet" }, when(written_ms))),
-    el("p", { className: "quiet answers" }, `Answers your ${short(item)}`, posted_ms ? ` of ${when(posted_ms)}` : "", opening && ": ", opening && el("q", {}, el("bdi", {}, opening))),
+    item && el("p", { className: "quiet answers" }, `Answers your ${short(item)}`, posted_ms ? ` of ${when(posted_ms)}` : "", opening && ": ", opening && el("q", {}, el("bdi", {}, opening))),
     message && el("p", { className: "text words" }, message),
     ...links);
 }

@@ -10,7 +10,7 @@ import { el } from "../../web/page/web.js";
  *            policy: Avoided, state: State, is_offline: boolean, has_left: boolean, is_unasked: boolean,
  *            kept: string | null}} Posted
  * @typedef {{id: string, posted_ms: number, is_certain: boolean}} Fallen
- * @typedef {{id: string, item: string, story: string, editor: string, written_ms: number, message: string,
+ * @typedef {{id: string, item: string | null, story: string, editor: string, written_ms: number, message: string,
  *            files: {path: string, size: number}[]}} Reply
  * @typedef {{network: string, key: string, town: string | null, has_passphrase: boolean, policy: Avoided, replies_policy: Avoided,
  *            items: Posted[], fallen: Fallen[], replies: Reply[], answered_ms: Record<string, number>,
@@ -53,27 +53,6 @@ export function onSubmit(form, work) {
     event.preventDefault();
     attempt(form, work);
   };
-}
-
-/** @type {WeakMap<Element, string>} */
-const drawnFrom = new WeakMap();
-
-/**
- * Draws one child for each of some distinct values. One whose value is unchanged stays, with what she has selected or opened in it.
- * @template T
- * @param {HTMLElement} parent
- * @param {T[]} values
- * @param {(value: T) => HTMLElement} draw
- */
-export function redraw(parent, values, draw) {
-  const wanted = new Map(values.map((value) => [JSON.stringify(value), value]));
-  [...parent.children].filter((child) => !wanted.has(drawnFrom.get(child) ?? "")).forEach((child) => child.remove());
-  const kept = new Map([...parent.children].map((child) => [drawnFrom.get(child), child]));
-  [...wanted].forEach(([text, value], place) => {
-    const child = kept.get(text) ?? draw(value);
-    drawnFrom.set(child, text);
-    if (parent.children[place] !== child) parent.insertBefore(child, parent.children[place] ?? null);
-  });
 }
 
 /**

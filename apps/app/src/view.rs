@@ -165,7 +165,7 @@ impl Stored {
             }
         }
         let mut answered_ms = BTreeMap::from_iter(Fetched::of(reporter).times()?);
-        let answered = BTreeSet::from_iter(replies.iter().map(|reply| reply.item));
+        let answered = BTreeSet::from_iter(replies.iter().filter_map(|reply| reply.item));
         answered_ms.retain(|id, _| answered.contains(id));
         let opening = |id| outbox.message(id).map(shortened).unwrap_or_default();
         let posted = |item: &Item| {

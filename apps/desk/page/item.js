@@ -1,15 +1,18 @@
-// One item: reading it, and saving and verifying its files.
+// One item and its thread: reading, marking and removing it, and saving and verifying its files.
 
-import { byId, call, count, el, size, when } from "../../web/page/web.js";
-import { showDraft } from "./reply.js";
+import { byId, call, count, el, oneAtATime, redraw, size, when } from "../../web/page/web.js";
+import { attempt } from "./keys.js";
+import { focusList, listFrom, neighbourOf, showCurrent } from "./list.js";
+import { dropDraft, hasDraft, showDraft } from "./reply.js";
+import { drawRow, factsOf } from "./rows.js";
 
 /**
- * @typedef {{unproved: number, unclosed: number, missing: number, is_partial: boolean}} Attempts
- * @typedef {{id: string, story: string, sender: string, bureau: string, written_ms: number, files: number, files_bytes: number,
- *   facts: {content: "proved" | "not_known" | "not_proved", speed: string, attempts: Attempts} | null, flaw: string | null, stranded?: string}} Item
+ * @import { Item, Row } from "./rows.js"
  * @typedef {{path: string, size: number, flaw: string | null}} Listed
- * @typedef {{message: string, files: Listed[], flaw: string | null, certificate: {Ok?: string, Err?: string}, policy?: string | null,
- *   replies: {written_ms: number, was_stored: boolean}[]}} Opened
+ * @typedef {{id: string, answers: string | null, written_ms: number, was_stored: boolean, words: {message: string, files: [string, number][]} | null}} Letter
+ * @typedef {{item: Row} | {letter: Letter}} Part
+ * @typedef {{before: Part[], replies: Letter[], after: Part[], items: number}} Thread
+ * @typedef {{item: Row, message: string, files: Listed[], flaw: string | null, certificate: {Ok?: string, Err?: string}, policy: string | null, thread: Thread}} Opened
  */
 
 const PAGE_FILES = 500;
@@ -17,22 +20,15 @@ const AGAIN = "Once an item’s folder is moved away, the desk fetches it again 
 const copy = byId("copy", HTMLInputElement);
 /** @type {(id: string) => HTMLElement} */
 const part = (id) => byId(id, HTMLElement);
-let [shown, drawn] = ["", ""];
+/** @type {{item: Item, isFirst: boolean, row?: Row, drawn?: string} | null} If she is writing first, the item only says to whom. */
+let shown = null;
+/** @type {Record<string, string>} */
+let stranded = {};
+/** @type {Promise<unknown>} Her marks are set one after another. */
+let marking = Promise.resolve();
 
-/** Both facts about an item. @type {(item: Item, isBrief?: boolean) => HTMLElement[]} */
-export function factsOf({ facts, flaw }, isBrief = false) {
-  /** @type {(tone: string, text: string) => HTMLElement} */
-  const badge = (tone, text) => el("span", { className: `badge ${tone}` }, text);
-  if (!facts) return [flaw ? badge("bad", "Certificate FAILS") : badge("warn", "No certificate")];
-  const { unproved, unclosed, missing, is_partial } = facts.attempts;
-  const isOpen = unclosed || missing || is_partial;
-  const trips = `${isBrief ? unproved.toLocaleString("en") : count(unproved, "round trip")} Unproved`;
-  return [
-    facts.content === "proved" ? badge("good", `All content Proved ${facts.speed.replaceAll("_", " ")}`)
-      : badge("bad", facts.content === "not_known" ? "Content NOT KNOWN to be Proved" : "Content NOT all Proved"),
-    badge(unproved || isOpen ? "warn" : "", isOpen ? `At least ${trips}` : trips),
-  ];
-}
+/** The id of the item that she is reading. */
+export const opened = () => (shown?.isFirst ? undefined : shown?.item.id);
 
 /** @type {(id: string, tone: string, ...words: (Node | string)[]) => void} */
 function say(id, tone, ...words) {
@@ -45,11 +41,24 @@ const route = (item, verb, path) => `items/${item.id}/${verb}/${encodeURICompone
 /** @type {(path: string) => string} */
 const nameOf = (path) => path.replace(/^files\//, "");
 
-/** @param {Item} item */
-export async function open(item) {
-  [shown, drawn] = [item.id, ""];
-  [part("nothing").hidden, part("item").hidden, part("more-files").hidden] = [true, false, true];
-  ["message", "policy", "files", "verified", "certificate", "uncertified", "altered", "replied"].forEach((id) => part(id).replaceChildren());
+/** @param {typeof shown} next */
+function begin(next) {
+  shown = next;
+  [part("nothing").hidden, part("item").hidden] = [Boolean(next), !next];
+  part("panes").classList.toggle("reading", Boolean(next));
+  showCurrent();
+  if (!next) return;
+  part("more-files").hidden = part("all-from").hidden = part("actions").hidden = true;
+  part("letter").hidden = next.isFirst;
+  ["message", "facts", "policy", "files", "verified", "certificate", "uncertified", "altered", "answered", "before", "replied", "after"].forEach((id) => part(id).replaceChildren());
+  showStranded(stranded);
+  showDraft(next.item, next.isFirst);
+  refresh();
+}
+
+/** @type {(item: Item, mayTakeFocus: boolean) => void} */
+export function open(item, mayTakeFocus) {
+  begin({ item, isFirst: false });
   part("sender").textContent = item.sender;
   part("about").replaceChildren(el("bdi", {}, item.story), ` · written ${when(item.written_ms)} · stored at ${item.bureau} · ${item.id.slice(0, 6)}`);
   offer(byId("save-certificate", HTMLAnchorElement), item, "certificate.json");
@@ -58,35 +67,116 @@ export async function open(item) {
     for (const file of [...(copy.files ?? [])]) verify(item, file.name, call(route(item, "verify-copy", file.name), file));
     copy.value = "";
   };
-  showDraft(item);
-  await refresh(item);
+  if (mayTakeFocus && !part("tray").checkVisibility()) part("item").focus();
+  if (part("item").getBoundingClientRect().top < 0) part("item").scrollIntoView();
 }
 
-/** Shows what can change while she reads. @param {Item} item */
-export async function refresh(item) {
-  part("facts").replaceChildren(...factsOf(item));
-  /** @type {Opened} */
-  const opened = await call(`items/${item.id}`).catch((why) => ({ message: "", files: [], flaw: null, certificate: { Err: why.message }, replies: [] }));
-  if (shown !== item.id) return;
+/** Begins a letter that answers nothing, to this item's sender. @param {Item} item */
+export function writeTo(item) {
+  begin({ item, isFirst: true });
+  part("sender").replaceChildren("To ", el("bdi", {}, item.sender), ", on ", el("bdi", {}, item.story));
+  part("reply").focus();
+}
+
+/** @param {Record<string, string>} now */
+export function showStranded(now) {
+  const why = (stranded = now)[opened() ?? ""];
+  part("stranded").textContent = why ? `If she has not fetched your reply, she never will: ${why}.` : "";
+}
+
+/** Shows what can change while she reads. */
+export const refresh = oneAtATime(async () => {
+  const asked = shown;
+  if (!asked) return;
+  const answer = await call(`items/${asked.item.id}${asked.isFirst ? "/thread" : ""}`).catch((why) => why);
+  if (shown !== asked || !copy.isConnected) return;
+  if (answer instanceof Error) {
+    ["facts", "verified"].forEach((id) => part(id).replaceChildren());
+    part("uncertified").textContent = answer.message;
+  } else if (asked.isFirst) drawThread(asked.item, answer);
+  else draw(asked, answer);
+});
+
+/** @type {(view: NonNullable<typeof shown>, opened: Opened) => void} */
+function draw(view, { item, message, files, flaw, certificate, policy, thread }) {
+  // It counts as read once it has been shown.
+  const isFirstSight = !view.row && !item.is_read && !flaw;
+  view.row = item;
+  if (isFirstSight) mark(item, "read");
+  drawActions(item);
   // No fact stands without its certificate.
-  if (opened.certificate.Err) ["facts", "verified"].forEach((id) => part(id).replaceChildren());
-  part("policy").textContent = opened.policy ? `The sender’s policy: ${opened.policy}` : "";
-  part("uncertified").textContent = opened.certificate.Err ?? "";
-  part("certificate").textContent = opened.certificate.Ok ?? "";
-  const [stored, unsure] = [true, false].map((is) => opened.replies.filter((it) => it.was_stored === is).map((it) => when(it.written_ms)).join("; "));
-  part("replied").textContent = [
-    stored && `You replied on ${stored}.`,
-    unsure && `No bureau has confirmed your reply of ${unsure}. It may have arrived, and if you send the same again she gets it once.`,
-    item.stranded && `If she has not fetched your reply, she never will: ${item.stranded}.`,
-  ].filter(Boolean).join(" ");
-  const flawed = opened.files.filter((file) => file.flaw).length;
-  const flaws = [opened.flaw, flawed && `${count(flawed, "file")} of it ${flawed > 1 ? "are" : "is"} no longer as it was sent`].filter(Boolean);
+  part("facts").replaceChildren(...(certificate.Err ? [] : factsOf(item)));
+  if (certificate.Err) part("verified").replaceChildren();
+  part("policy").textContent = policy ? `The sender’s policy: ${policy}` : "";
+  part("uncertified").textContent = certificate.Err ?? "";
+  part("answered").replaceChildren(...(item.answered_by.length ? ["Answered by ", el("bdi", {}, item.answered_by.join(", ")), ". Only the reporter can read what was said."] : []));
+  const flawed = files.filter((file) => file.flaw).length;
+  const flaws = [flaw, flawed && `${count(flawed, "file")} of it ${flawed > 1 ? "are" : "is"} no longer as it was sent`].filter(Boolean);
   part("altered").textContent = flaws.length ? `On this computer, ${flaws.join(", and ")}. ${AGAIN}` : "";
+  drawThread(item, thread);
   // Drawing the same again would take her selection from her.
-  if (drawn === (drawn = JSON.stringify([opened.message, opened.files]))) return;
-  part("message").textContent = opened.message;
+  if (view.drawn === (view.drawn = JSON.stringify([message, files, certificate]))) return;
+  part("certificate").textContent = certificate.Ok ?? "";
+  part("message").textContent = message;
   part("files").replaceChildren();
-  listFiles(item, opened.files);
+  listFiles(item, files);
+}
+
+/** @param {Row} row */
+function drawActions(row) {
+  part("actions").hidden = false;
+  Object.assign(part("unread-it"), { textContent: row.is_read ? "Mark unread" : "Mark read", onclick: () => mark(row, row.is_read ? "unread" : "read") });
+  Object.assign(part("done"), {
+    hidden: !row.is_unanswered && !row.is_done,
+    textContent: row.is_done ? "Needs an answer" : "Done, needs no answer",
+    onclick: () => mark(row, row.is_done ? "not_done" : "done"),
+  });
+  part("remove").onclick = () => attempt(() => remove(row));
+}
+
+/** Each says what is to hold, so one that arrives twice does no harm. @type {(row: Row, mark: string) => void} */
+function mark(row, mark) {
+  Object.assign(row, mark.endsWith("read") ? { is_read: mark === "read" } : { is_done: mark === "done", is_unanswered: mark !== "done" });
+  drawActions(row);
+  marking = marking.then(() => attempt(() => call("mark", { mark, which: { item: row.id } })));
+}
+
+/** @param {Row} row */
+async function remove(row) {
+  const what = `this item${row.files ? `, its ${count(row.files, "file")}` : ""} and your replies to it${hasDraft(row) ? ", with the one that you are writing" : ""}`;
+  if (!confirm(`Destroy your copy of ${what}? It may be the only copy, and the desk will not fetch it again.`)) return;
+  const next = neighbourOf(row.id);
+  await call("remove", row.id);
+  dropDraft(row);
+  if (opened() !== row.id) return;
+  if (next && part("tray").checkVisibility()) open(next, false);
+  else begin(null);
+  focusList();
+}
+
+/** @type {(item: Item, thread: Thread) => void} */
+function drawThread(item, { before, replies, after, items }) {
+  const drawPart = (/** @type {Part} */ it) => ("item" in it ? drawRow(it.item, () => open(it.item, true)) : drawLetter(it.letter));
+  redraw(part("before"), before, drawPart);
+  redraw(part("replied"), replies, drawLetter);
+  redraw(part("after"), after, drawPart);
+  Object.assign(part("all-from"), { hidden: items < 2, textContent: `List all ${items.toLocaleString("en")} of her items on this story` });
+  part("all-from").onclick = () => {
+    listFrom(item);
+    part("back").click();
+  };
+}
+
+/** @param {Letter} letter */
+function drawLetter({ id, answers, written_ms, was_stored, words }) {
+  const did = !answers ? "You wrote" : answers === opened() ? "You replied" : `You answered ${answers.slice(0, 6)}`;
+  const forget = () => confirm("Destroy your copy of these words? The reporter still gets them.") && attempt(() => call("remove", id));
+  return el("div", { className: "mine" },
+    el("p", { className: "row quiet" }, el("span", { className: "grow" }, `${did} on ${when(written_ms)}`, !words && ". The words are not kept."),
+      words && el("button", { className: "plain", onclick: forget }, "Remove")),
+    words?.message && el("p", { className: "text" }, words.message),
+    ...(words?.files ?? []).slice(0, PAGE_FILES).map(([name, bytes]) => el("p", { className: "quiet" }, el("bdi", {}, name), ` · ${size(bytes)}`)),
+    !was_stored && el("p", { className: "notice warn" }, "No bureau has confirmed it. It may have arrived, and if you send the same again she gets it once."));
 }
 
 /**
@@ -99,7 +189,7 @@ function offer(link, item, path) {
     event.preventDefault();
     call(route(item, "intact", path), {}).then(
       () => el("a", { href: route(item, "file", path), download: "" }).click(),
-      (why) => shown === item.id && say("verified", "bad", el("bdi", {}, nameOf(path)), ` was not saved: ${why.message}.`));
+      (why) => opened() === item.id && say("verified", "bad", el("bdi", {}, nameOf(path)), ` was not saved: ${why.message}.`));
   };
   return link;
 }
@@ -117,7 +207,7 @@ function listFiles(item, files) {
 /** @type {(item: Item, name: string, asked: Promise<string>) => Promise<void>} */
 async function verify(item, name, asked) {
   /** @type {(tone: string, ...words: (Node | string)[]) => unknown} */
-  const tell = (tone, ...words) => shown === item.id && say("verified", tone, el("bdi", {}, name), ...words);
+  const tell = (tone, ...words) => opened() === item.id && say("verified", tone, el("bdi", {}, name), ...words);
   tell("", " is being checked…");
   await asked.then(
     (path) => {
@@ -126,3 +216,8 @@ async function verify(item, name, asked) {
     },
     (why) => tell("bad", `: ${why.message}.`));
 }
+
+part("back").onclick = () => {
+  part("panes").classList.remove("reading");
+  focusList();
+};

@@ -3,8 +3,8 @@
 import { Unanswered, byId, call, chip, isAsPicked, isReadable, keepDrafts, size, when } from "../../web/page/web.js";
 
 /**
- * @import { Item } from "./item.js"
- * @typedef {{item: Item, message: string, files: File[], isSending: boolean, mayHaveGone: boolean, tone: string, note: string}} Draft
+ * @import { Item } from "./rows.js"
+ * @typedef {{item: Item, isFirst: boolean, message: string, files: File[], isSending: boolean, mayHaveGone: boolean, tone: string, note: string}} Draft
  * @typedef {{id: string, bureau: string, had_arrived: boolean}} Replied
  */
 
@@ -17,12 +17,17 @@ const told = [];
 /** @type {Draft | undefined} */
 let shown;
 
-/** @param {Item} item */
-export function showDraft(item) {
-  shown = drafts.get(item.id) ?? { item, message: "", files: [], isSending: false, mayHaveGone: false, tone: "", note: "" };
-  drafts.set(item.id, shown);
+/** @type {(item: Item, isFirst: boolean) => void} */
+export function showDraft(item, isFirst) {
+  const key = isFirst ? `${item.sender_key} ${item.story}` : item.id;
+  shown = drafts.get(key) ?? { item, isFirst, message: "", files: [], isSending: false, mayHaveGone: false, tone: "", note: "" };
+  drafts.set(key, shown);
+  byId("reply-label", HTMLElement).textContent = `Your ${isFirst ? "letter" : "reply"}, which only this reporter can read`;
   draw();
 }
+
+export const hasDraft = (/** @type {Item} */ item) => [drafts.get(item.id)].some((draft) => draft && isWritten(draft));
+export const dropDraft = (/** @type {Item} */ item) => drafts.delete(item.id);
 
 /** @type {(draft: Draft, changes: Partial<Draft>) => void} */
 function change(draft, changes) {
@@ -61,7 +66,7 @@ async function send(draft) {
   await checkFiles();
   const head = JSON.stringify({ message: draft.message, files: draft.files.map((file) => [file.name, file.size]), told });
   draft.mayHaveGone = true;
-  return call(`items/${draft.item.id}/reply`, new Blob([head, "\n", ...draft.files])).catch(async (why) => {
+  return call(`items/${draft.item.id}/${draft.isFirst ? "write" : "reply"}`, new Blob([head, "\n", ...draft.files])).catch(async (why) => {
     if (!(why instanceof Unanswered)) throw why;
     await checkFiles();
     throw new Error(`${why.message}. ${ONCE}`);
@@ -90,12 +95,13 @@ byId("send", HTMLElement).onclick = async () => {
   change(draft, { isSending: true, tone: "", note: "Sealing and sending…" });
   const outcome = await send(draft).then(stored, (why) => ({ tone: "bad", note: `Not confirmed: ${why.message}.` }));
   change(draft, { ...outcome, isSending: false });
+  if (draft === shown && outcome.tone === "bad" && document.activeElement === document.body) reply.focus();
 };
 window.onbeforeunload = (event) => {
   if ([...drafts.values()].some(isWritten)) event.preventDefault();
 };
-keepDrafts(() => [...drafts.values()].map(({ item, message, files, mayHaveGone }) => ({
-  title: `Your reply to ${item.sender}, on item ${item.id.slice(0, 6)} of “${item.story}”, written ${when(item.written_ms)}`,
+keepDrafts(() => [...drafts.values()].map(({ item, isFirst, message, files, mayHaveGone }) => ({
+  title: isFirst ? `Your letter to ${item.sender}, on “${item.story}”` : `Your reply to ${item.sender}, on item ${item.id.slice(0, 6)} of “${item.story}”, written ${when(item.written_ms)}`,
   message,
   files: files.map((file) => file.name),
   mayHaveGone,

@@ -142,7 +142,7 @@ impl<'a> Certifier<'a> {
     }
 }
 
-fn is_final(word: &Word) -> bool {
+pub fn is_final(word: &Word) -> bool {
     let is_old = word.given_on.0.saturating_sub(word.last_day.0) > OPEN_DAYS;
     word.attempts.is_counted() || is_old && !word.attempts.awaits_a_bureau()
 }

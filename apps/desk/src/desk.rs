@@ -82,13 +82,6 @@ impl Desk {
         Ok(Self { network: Network::of(&self.home)?.into(), ..self.clone() })
     }
 
-    /// Every item that she has fetched, the oldest first.
-    pub(crate) fn items(&self, out: &Path) -> anyhow::Result<Vec<Item>> {
-        let mut items = Vec::from_iter(self.ids()?.into_iter().filter_map(|id| self.item(id, out)));
-        items.sort_by_key(|item| (item.written_ms, item.id));
-        Ok(items)
-    }
-
     /// Its folder in `out` stands in for a record that is damaged.
     pub(crate) fn item(&self, id: ItemId, out: &Path) -> Option<Item> {
         let written = || read_json(&out.join(id.to_string()).join(ABOUT)).ok()?.filter(|item: &Item| item.id == id);

@@ -1,4 +1,4 @@
-//! An editor's copies of her recent replies, which she cannot open herself.
+//! An editor's copies of her replies: their words, and for a while their parcels, which she cannot open herself.
 //!
 //! Each is a folder that appears whole. A reply and a fetch may run side by side, so no file in it is ever rewritten.
 
@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use alibi_base::{Hash, files};
-use alibi_parcel::{Draft, discard, ids_in};
+use alibi_parcel::{Draft, ids_in};
 use alibi_protocol::mail::{ItemId, Label};
 use alibi_protocol::upload::measure;
 use alibi_records::receipts::Day;
@@ -17,10 +17,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::Desk;
 use crate::desk::{read_json, write_json};
+use crate::marks::unless_gone;
+use crate::watch::unix_ms;
 
 pub const REPLIES: &str = "replies";
 pub const PARCEL: &str = "reply.sealed";
 const ADDRESS: &str = "address.json";
+/// It is there until she removes it, or the item. Releases up to 0.8.0 kept none.
+const WORDS: &str = "words.json";
+/// Ends a folder's name once it has no parcel.
+const OLD: &str = ".old";
 /// It is there until some bureau is known to have stored the reply.
 const UNSTORED: &str = "unstored";
 /// A keyed hash of what she wrote. It is there until she has seen that the reply is stored, or can hardly be trying it again.
@@ -43,6 +49,30 @@ struct Address {
     sha256: Option<Hash>,
     /// Where it was first meant to go. Release 0.7.0 needs it, and had no [`CONFIRMED_AT`].
     bureau: Option<String>,
+    /// She wrote first, so the item only says where it goes.
+    #[serde(default)]
+    is_first: bool,
+    /// Releases up to 0.8.0 stored none.
+    written_ms: Option<u64>,
+}
+
+/// What she wrote.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Words {
+    pub message: String,
+    /// Each one's name and size.
+    pub files: Vec<(String, u64)>,
+}
+
+/// A reply that has just been sealed.
+pub struct Sealed {
+    pub label: Label,
+    pub item: ItemId,
+    pub bureau: String,
+    pub is_first: bool,
+    pub words: Words,
+    /// It is the same for another try at the same reply.
+    pub hash: Hash,
 }
 
 pub struct Kept {
@@ -51,35 +81,46 @@ pub struct Kept {
 }
 
 impl Kept {
-    /// One that cannot be read holds up no other.
+    /// The recent ones. One that cannot be read holds up no other.
     pub fn all(desk: &Desk) -> anyhow::Result<Vec<anyhow::Result<Self>>> {
-        let all = desk.data.join(REPLIES);
-        let read = |id: ItemId| {
-            let folder = all.join(id.to_string());
-            let address = read_json(&folder.join(ADDRESS)).ok().flatten().with_context(|| damaged(&folder))?;
-            Ok(Self { folder, address })
-        };
-        Ok(ids_in(&all, "")?.into_iter().map(read).collect())
+        Ok(ids_in(&desk.data.join(REPLIES), "")?.into_iter().map(|id| Self::of(desk, id)).collect())
     }
 
-    /// Keeps the draft's parcel, with its item and bureau, unless an earlier try at the same `words` is still open. It blocks.
-    pub fn keep(
-        desk: &Desk,
-        draft: Draft,
-        label: Label,
-        (item, bureau): (ItemId, String),
-        words: Hash,
-    ) -> anyhow::Result<Self> {
+    pub fn of(desk: &Desk, id: ItemId) -> anyhow::Result<Self> {
+        Self::at(desk.data.join(REPLIES).join(id.to_string()))
+    }
+
+    pub fn at(folder: PathBuf) -> anyhow::Result<Self> {
+        let address = read_json(&folder.join(ADDRESS)).ok().flatten().with_context(|| damaged(&folder))?;
+        Ok(Self { folder, address })
+    }
+
+    /// Of all, however old.
+    pub fn folders(desk: &Desk) -> anyhow::Result<Vec<(ItemId, PathBuf)>> {
+        let all = desk.data.join(REPLIES);
+        let entries = unless_gone(all.read_dir().and_then(Iterator::collect::<Result<Vec<_>, _>>));
+        let named = |entry: &fs::DirEntry| {
+            Some((entry.file_name().to_str()?.trim_end_matches(OLD).parse().ok()?, entry.path()))
+        };
+        Ok(entries.with_context(|| all.display().to_string())?.iter().filter_map(named).collect())
+    }
+
+    /// Keeps the draft's parcel, unless an earlier try at the same reply is still open. It blocks.
+    pub fn keep(desk: &Desk, draft: Draft, sealed: Sealed) -> anyhow::Result<Self> {
+        let Sealed { label, item, bureau, is_first, words, hash } = sealed;
         let _alone = files::take_turn(&desk.data.join("keeping.lock"))?;
-        if let Some(earlier) =
-            Self::all(desk)?.into_iter().flatten().find(|it| it.is_a_try_at(words) && it.parcel().is_ok())
-        {
+        let open = Self::folders(desk)?.into_iter().filter(|(_, folder)| folder.join(UNCONFIRMED).exists());
+        let mut open = open.filter_map(|(_, folder)| Self::at(folder).ok());
+        if let Some(earlier) = open.find(|it| it.is_a_try_at(hash) && it.parcel().is_ok()) {
             return Ok(earlier);
         }
         let (_, sha256) = measure(File::open(draft.path().join(PARCEL))?)?;
-        let address = Address { label, item: Some(item), sha256: Some(sha256), bureau: Some(bureau) };
+        let written_ms = Some(unix_ms(SystemTime::now()));
+        let address =
+            Address { label, item: Some(item), sha256: Some(sha256), bureau: Some(bureau), is_first, written_ms };
         write_json(&draft.path().join(ADDRESS), &address)?;
-        write_json(&draft.path().join(UNCONFIRMED), &words)?;
+        write_json(&draft.path().join(WORDS), &words)?;
+        write_json(&draft.path().join(UNCONFIRMED), &hash)?;
         File::create_new(draft.path().join(UNSTORED))?;
         Ok(Self { folder: draft.finish(&label.id.to_string())?, address })
     }
@@ -96,12 +137,28 @@ impl Kept {
         self.address.label
     }
 
-    /// The item that it answers.
+    /// The item to whose sender it goes.
     pub fn item(&self) -> Option<ItemId> {
         self.address.item
     }
 
-    pub fn written(&self) -> std::io::Result<SystemTime> {
+    pub fn answers(&self) -> Option<ItemId> {
+        self.item().filter(|_| !self.address.is_first)
+    }
+
+    pub fn words(&self) -> Option<Words> {
+        read_json(&self.folder.join(WORDS)).ok()?
+    }
+
+    pub fn forget_words(&self) -> anyhow::Result<()> {
+        self.unmark(WORDS)
+    }
+
+    pub fn written_ms(&self) -> u64 {
+        self.address.written_ms.unwrap_or_else(|| self.written().map_or(0, unix_ms))
+    }
+
+    fn written(&self) -> std::io::Result<SystemTime> {
         self.folder.join(ADDRESS).metadata()?.modified()
     }
 
@@ -146,13 +203,16 @@ impl Kept {
         self.unmark(UNCONFIRMED)
     }
 
-    /// Drops the copy if it is old by all of these `dates`, any one of which may be wrong.
+    /// Drops the parcel if it is old by all of these `dates`, any one of which may be wrong.
     pub fn unless_old(self, dates: [Day; 2]) -> anyhow::Result<Option<Self>> {
         let [one, other] = dates;
         self.is_long_stored().then(|| self.end_tries().ok());
         match read_json::<Day>(&self.folder.join(SINCE)).ok().flatten() {
             Some(since) if one.min(other).0.saturating_sub(since.0) > KEPT_DAYS => {
-                return Ok(discard(&self.folder).map(|()| None)?);
+                self.unmark(PARCEL)?;
+                let mut old = self.folder.clone().into_os_string();
+                old.push(OLD);
+                return Ok(fs::rename(&self.folder, old).map(|()| None)?);
             }
             Some(_) => {}
             // If this fails, it is only kept longer.
@@ -186,7 +246,7 @@ mod tests {
         fs::create_dir_all(&folder).unwrap();
         Kept {
             folder,
-            address: Address { label, item: None, bureau: None, sha256: Some(Hash::of_parts(&[b"sealed"])) },
+            address: Address { label, item: None, bureau: None, sha256: Some(Hash::of_parts(&[b"sealed"])), is_first: false, written_ms: None },
         }
     }
 
@@ -194,9 +254,13 @@ mod tests {
     fn one_wrong_date_drops_no_copy() {
         let scratch = tempfile::tempdir().unwrap();
         let stays = |dates: [u16; 2]| kept(&scratch).unless_old(dates.map(Day)).unwrap().is_some();
+        for name in [PARCEL, WORDS] {
+            fs::write(kept(&scratch).folder.join(name), "").unwrap();
+        }
         let fetches = [[0, 1000], [1365, 1000], [1000, 1365], [1090, 1090], [1091, 1091]];
         assert_eq!(fetches.map(stays), [true, true, true, true, false]);
-        assert_eq!(scratch.path().read_dir().unwrap().count(), 0);
+        assert!(!scratch.path().join("reply").exists());
+        assert_eq!([PARCEL, WORDS].map(|name| scratch.path().join("reply.old").join(name).exists()), [false, true]);
     }
 
     #[test]

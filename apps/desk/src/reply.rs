@@ -11,9 +11,9 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use alibi_base::{BadInput, Hash};
-use alibi_parcel::{Cover, Draft, Heading, ReplyHeading, Sources, pack};
+use alibi_parcel::{Cover, Draft, FILES, Heading, ReplyHeading, Sources, pack};
 use alibi_protocol::mail::{Failure, ItemId, Kind, Label};
-use alibi_records::receipts::Day;
+use alibi_records::receipts::{Day, story_key};
 use anyhow::{Context, anyhow, ensure};
 use futures_util::future::join_all;
 use serde::Serialize;
@@ -21,8 +21,7 @@ use tokio::task::spawn_blocking;
 
 use crate::bureau::Bureau;
 use crate::desk::{Connection, Record, newsroom};
-use crate::kept::{Kept, PARCEL, REPLIES};
-use crate::watch::unix_ms;
+use crate::kept::{Kept, PARCEL, REPLIES, Sealed, Words};
 use crate::{Desk, Item, Report, Unreached};
 
 const REMOVED: &str = "a bureau has removed the reply on purpose";
@@ -32,17 +31,10 @@ const REMOVED: &str = "a bureau has removed the reply on purpose";
 pub struct Replied {
     pub id: ItemId,
     pub bureau: String,
-    /// The item that it answers.
+    /// The item to whose sender it goes.
     pub item: Item,
     /// Whether an earlier try was already known to be stored.
     pub had_arrived: bool,
-}
-
-#[derive(Serialize)]
-pub(crate) struct Written {
-    written_ms: u64,
-    /// Otherwise it may have arrived.
-    was_stored: bool,
 }
 
 impl Desk {
@@ -51,6 +43,15 @@ impl Desk {
     /// Until [`Self::note_told`], the same words and files go as the same reply, so she gets them once.
     pub async fn reply(&self, typed: &str, sources: Sources, bureau: Option<&str>) -> anyhow::Result<Replied> {
         let id = ItemId::pick(typed, self.ids()?, "that you have fetched")?;
+        self.send(id, false, sources, bureau).await
+    }
+
+    /// The same for a letter to this item's sender, on its story, that answers nothing.
+    pub async fn write_first(&self, id: ItemId, sources: Sources, bureau: Option<&str>) -> anyhow::Result<Replied> {
+        self.send(id, true, sources, bureau).await
+    }
+
+    async fn send(&self, id: ItemId, is_first: bool, sources: Sources, bureau: Option<&str>) -> anyhow::Result<Replied> {
         let Record { item, mailbox, .. } = self.record(id).context(
             "its record is damaged; `alibi desk fetch` makes it again if a bureau has the item. Otherwise answer \
              another item of hers",
@@ -70,17 +71,24 @@ impl Desk {
         }
 
         let (desk, story, recipients) = (self.clone(), item.story.clone(), vec![item.sender_key]);
-        let (address, successions) = ((id, bureau.unwrap_or(&item.bureau).to_owned()), newsroom.successions);
+        let (meant_for, successions) = (bureau.unwrap_or(&item.bureau).to_owned(), newsroom.successions);
         let seal = move || {
             let draft = Draft::begin_in(&desk.data.join(REPLIES)).with_context(|| desk.data.display().to_string())?;
             let mut parcel = File::create_new(draft.path().join(PARCEL))?;
             let contents = pack(sources, &story, &desk.identity, &parcel)?;
-            let words = Hash::of("alibi reply's words 1", &(desk.identity.seed(), id, &contents.listed));
+            let seed = desk.identity.seed();
+            let hash = match is_first {
+                // Her latest item may be another by the next try.
+                true => Hash::of("alibi letter's words 1", &(seed, &recipients, story_key(&story), &contents.listed)),
+                false => Hash::of("alibi reply's words 1", &(seed, id, &contents.listed)),
+            };
+            let files = contents.files().iter().map(|file| (file.path[FILES.len() + 1..].to_owned(), file.size));
+            let words = Words { message: contents.message.clone(), files: files.collect() };
             let label = Label { kind: Kind::Reply, id: contents.id(), shelf: mailbox };
-            let heading = Heading::Reply(ReplyHeading { item: id, editor });
+            let heading = Heading::Reply(ReplyHeading { item: if is_first { ReplyHeading::NO_ITEM } else { id }, editor });
             let cover = Cover { contents, recipients, heading, successions };
             parcel.write_all(&cover.seal(&desk.identity)?)?;
-            let kept = Kept::keep(&desk, draft, label, address, words)?;
+            let kept = Kept::keep(&desk, draft, Sealed { label, item: id, bureau: meant_for, is_first, words, hash })?;
             kept.parcel().map(|parcel| (kept, parcel))
         };
         let ((kept, parcel), mut stored_at, mut failure) = (spawn_blocking(seal).await??, None, None);
@@ -111,23 +119,15 @@ impl Desk {
         }
         let bureau = stored_at.ok_or(Failure::NoInbox).context("the reply was not sent")?;
         kept.note_confirmed(&bureau).context("the reply is stored, but your folder cannot note that")?;
+        for at in bureaus.iter().filter(|it| !is_first && it.name == bureau) {
+            self.leave_signs(vec![&item], at).await;
+        }
         Ok(Replied { id: kept.label().id, bureau, item, had_arrived })
     }
 
     /// The editor has seen that these replies are stored, so from now on the same words make another.
     pub fn note_told(&self, replies: &[ItemId]) -> anyhow::Result<()> {
-        let all = Kept::all(self)?.into_iter().flatten();
-        all.filter(|kept| replies.contains(&kept.label().id)).try_for_each(|kept| kept.end_tries())
-    }
-
-    /// Her recent replies to an item, the oldest first.
-    pub(crate) fn replies_to(&self, item: ItemId) -> anyhow::Result<Vec<Written>> {
-        let mut all = Vec::new();
-        for kept in Kept::all(self)?.into_iter().flatten().filter(|kept| kept.item() == Some(item)) {
-            all.push(Written { written_ms: unix_ms(kept.written()?), was_stored: kept.was_stored() });
-        }
-        all.sort_by_key(|it| it.written_ms);
-        Ok(all)
+        replies.iter().filter_map(|id| Kept::of(self, *id).ok()).try_for_each(|kept| kept.end_tries())
     }
 
     /// Accounts for each recent reply: it is where its reader asks, or is stored there again, or the report says why not.
@@ -190,6 +190,14 @@ impl Desk {
                 };
                 report.troubles.extend(renewed.with_context(may_lack).err());
             }
+            let unsigned = replies.iter().filter(|(kept, item)| {
+                items.contains(&item.id)
+                    && !held.contains(&Label::answered(item.id, &self.identity.public()))
+                    && kept.answers().is_some()
+                    && kept.was_stored()
+            });
+            let unsigned = BTreeMap::from_iter(unsigned.map(|(_, item)| (item.id, item)));
+            self.leave_signs(unsigned.into_values().collect(), bureau).await;
         }
         Ok(())
     }

@@ -65,6 +65,15 @@ pub struct ReplyHeading {
     pub editor: Card,
 }
 
+impl ReplyHeading {
+    /// Stands for the item if the editor writes first. No hash gives it.
+    pub const NO_ITEM: ItemId = ItemId([0; 16]);
+
+    pub fn answers(&self) -> Option<ItemId> {
+        Some(self.item).filter(|item| *item != Self::NO_ITEM)
+    }
+}
+
 impl Contents {
     pub fn id(&self) -> ItemId {
         ItemId::new(&self.statement.sender, self.statement.item)

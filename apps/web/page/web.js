@@ -50,6 +50,27 @@ export function byId(id, kind) {
   return element;
 }
 
+/** @type {WeakMap<Element, string>} */
+const drawnFrom = new WeakMap();
+
+/**
+ * Draws one child for each of some distinct values. One whose value is unchanged stays, with what she has selected or opened in it.
+ * @template T
+ * @param {HTMLElement} parent
+ * @param {T[]} values
+ * @param {(value: T) => HTMLElement} draw
+ */
+export function redraw(parent, values, draw) {
+  const wanted = new Map(values.map((value) => [JSON.stringify(value), value]));
+  [...parent.children].filter((child) => !wanted.has(drawnFrom.get(child) ?? "")).forEach((child) => child.remove());
+  const kept = new Map([...parent.children].map((child) => [drawnFrom.get(child), child]));
+  [...wanted].forEach(([text, value], place) => {
+    const child = kept.get(text) ?? draw(value);
+    drawnFrom.set(child, text);
+    if (parent.children[place] !== child) parent.insertBefore(child, parent.children[place] ?? null);
+  });
+}
+
 /**
  * Gets a route's JSON, or with a body posts to it. A `Blob` goes as it is, and anything else as JSON.
  * A failure is thrown in the program's own words, or as `Unanswered`.
@@ -144,6 +165,23 @@ export const isReadable = (file) => file.slice(0, 1).arrayBuffer().then(() => tr
 export function chip(name, remove) {
   const cross = el("button", { type: "button", ariaLabel: `Remove ${name}`, onclick: remove }, "×");
   return el("span", { className: "badge chip" }, el("span", { className: "text" }, name), cross);
+}
+
+/** @type {(tone: string, words: string) => HTMLElement} */
+export const badge = (tone, words) => el("span", { className: `badge ${tone}` }, words);
+
+/**
+ * Makes a function that does this work after any that is under way. The calls that come meanwhile share one run.
+ * @param {() => Promise<unknown>} work
+ */
+export function oneAtATime(work) {
+  /** @type {{last: Promise<unknown>, next: Promise<unknown> | null}} */
+  const runs = { last: Promise.resolve(), next: null };
+  const run = () => {
+    runs.next = null;
+    return work();
+  };
+  return () => (runs.next ??= runs.last = runs.last.then(run, run));
 }
 
 /** @param {number} bytes */

@@ -9,18 +9,20 @@ use std::process::ExitCode;
 use alibi_base::system::drive_of;
 use alibi_base::{BadInput, Home, files};
 use alibi_client::Reporter;
-use alibi_desk::{Absence, Absent, Alert, Apart, App, Desk, Fetched, Handed, Report};
+use alibi_desk::{Absence, Absent, Alert, Apart, App, Desk, Fetched, Handed, Replied, Report, Tray};
+use alibi_parcel::Sources;
 use alibi_web::Server;
 use anyhow::Context;
 use serde_json::json;
 
 use super::letters::{self, files_in_words, plain, time_in_words};
+use super::tray::{self, TrayArgs};
 
 const PROOF_ENDS: &str = "The proof ends at the bureau. Between there and this machine everything is sealed, but nothing proves which way it goes.";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Fetch your stories' sealed items, and reply to their senders
+    /// Fetch, read and search your stories' sealed items, and write to their senders
     Desk {
         #[command(subcommand)]
         task: Task,
@@ -32,10 +34,7 @@ pub enum Task {
     /// Serve a page on this machine that shows items as they come, takes replies, and alerts on diversions
     App {
         #[command(flatten)]
-        editor: EditorArgs,
-        /// Where to write the items [default: `items` in the editor's folder]
-        #[arg(long, value_name = "DIR")]
-        out: Option<PathBuf>,
+        tray: TrayArgs,
         /// The page's port on 127.0.0.1 [default: any free one]
         #[arg(long)]
         port: Option<u16>,
@@ -49,31 +48,34 @@ pub enum Task {
     /// Write each item of your stories, from every bureau, as a folder; exits 0 only if none is missing
     Fetch {
         #[command(flatten)]
-        editor: EditorArgs,
-        /// Where to write them; an item that is there already is left alone
-        #[arg(long, value_name = "DIR")]
-        out: PathBuf,
+        tray: TrayArgs,
         /// Print one JSON object on standard output, and nothing else there
         #[arg(long)]
         json: bool,
     },
+    #[command(flatten)]
+    Tray(tray::Task),
     /// Answer the sender of an item that you have fetched; nobody else can read it
     Reply {
         #[command(flatten)]
         editor: EditorArgs,
         /// Its id, at least the first 6 digits of that, or its folder
         item: String,
-        /// Text of up to 1 MB, or `-` to read it from standard input
-        #[arg(value_parser = letters::not_a_path)]
-        text: String,
-        /// Files or folders to go with it
-        #[arg(value_name = "PATH")]
-        paths: Vec<PathBuf>,
-        /// The bureau at which it waits for her [default: the item's]
-        #[arg(long, value_name = "NAME")]
-        bureau: Option<String>,
         #[command(flatten)]
-        input: letters::InputArgs,
+        letter: LetterArgs,
+    },
+    /// Write first to a reporter from whom you have fetched any item of a story; nobody else can read it
+    Write {
+        #[command(flatten)]
+        editor: EditorArgs,
+        /// The story's label
+        #[arg(long, value_name = "LABEL")]
+        story: String,
+        /// Her name, or at least 8 digits of her key
+        #[arg(long, value_name = "NAME")]
+        to: String,
+        #[command(flatten)]
+        letter: LetterArgs,
     },
     /// Have `fetch` no longer fail for an item that is missing or does not open
     Dismiss {
@@ -111,8 +113,33 @@ pub struct EditorArgs {
     home: PathBuf,
 }
 
+#[derive(clap::Args)]
+pub struct LetterArgs {
+    /// Text of up to 1 MB, or `-` to read it from standard input
+    #[arg(value_parser = letters::not_a_path)]
+    text: String,
+    /// Files or folders to go with it
+    #[arg(value_name = "PATH")]
+    paths: Vec<PathBuf>,
+    /// The bureau at which it waits for her [default: that of her item]
+    #[arg(long, value_name = "NAME")]
+    bureau: Option<String>,
+    #[command(flatten)]
+    input: letters::InputArgs,
+}
+
+impl LetterArgs {
+    fn gather(&self, home: &Home) -> Result<Sources, BadInput> {
+        self.input.gather(Some(&self.text), &self.paths, &[], home)
+    }
+}
+
 impl EditorArgs {
-    fn open(&self) -> Result<(Desk, Home), BadInput> {
+    pub fn usual_out(&self) -> PathBuf {
+        self.home.join("items")
+    }
+
+    pub fn open(&self) -> Result<(Desk, Home), BadInput> {
         let home = Home::new(&self.home);
         if Reporter::is_at(&home) {
             return Err(files::blame(
@@ -127,27 +154,23 @@ impl EditorArgs {
 pub fn run(Command::Desk { task }: Command) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     match task {
-        Task::App { editor, out, port, no_browser, on_alert } => {
+        Task::App { tray, port, no_browser, on_alert } => {
             let program = on_alert.as_deref().map(runnable).transpose()?;
-            let app = App::open(editor.open()?.1, out.unwrap_or_else(|| editor.home.join("items")))?;
+            let app = App::open(tray.editor.open()?.1, tray.out())?;
             let server = runtime.block_on(Server::bind(port.unwrap_or(0)))?;
             let _shown = (!no_browser).then(|| alibi_web::show_in_browser(&server.url()));
             runtime.block_on(serve(app, server, program.as_deref()))?;
         }
-        Task::Fetch { editor, out, json } => runtime.block_on(fetch(&editor, &out, json))?,
-        Task::Reply { editor, item, text, paths, bureau, input } => {
-            let (desk, home) = editor.open()?;
-            let sources = input.gather(Some(&text), &paths, &[], &home)?;
-            let replied = runtime.block_on(desk.reply(&item, sources, bureau.as_deref()))?;
-            let (sender, bureau) = (plain(&replied.item.sender), plain(&replied.bureau));
-            println!("The reply is sealed to {sender} alone, and stored at the bureau {bureau} for her to fetch.");
-            if replied.had_arrived {
-                println!(
-                    "The same reply had arrived earlier, and she gets it once. To repeat it, give this command again."
-                );
-            }
-            desk.note_told(&[replied.id]).context("the reply is stored, but your folder cannot note that")?;
-            eprintln!("{PROOF_ENDS}");
+        Task::Fetch { tray, json } => runtime.block_on(fetch(&tray.editor, &tray.out(), json))?,
+        Task::Tray(task) => tray::run(task)?,
+        Task::Reply { editor, item, letter } => {
+            let ((desk, home), bureau) = (editor.open()?, letter.bureau.as_deref());
+            tell_replied(&desk, runtime.block_on(desk.reply(&item, letter.gather(&home)?, bureau))?)?;
+        }
+        Task::Write { editor, story, to, letter } => {
+            let ((desk, home), bureau) = (editor.open()?, letter.bureau.as_deref());
+            let item = Tray::new(&desk, editor.usual_out()).latest_of(&to, &story)?;
+            tell_replied(&desk, runtime.block_on(desk.write_first(item.id, letter.gather(&home)?, bureau))?)?;
         }
         Task::Dismiss { editor, items, all: _ } => {
             runtime.block_on(editor.open()?.0.dismiss(&items))?.iter().for_each(|id| println!("Dismissed {id}."));
@@ -156,6 +179,17 @@ pub fn run(Command::Desk { task }: Command) -> anyhow::Result<ExitCode> {
         Task::HandOver { editor, story } => runtime.block_on(hand_over(&editor, &story))?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn tell_replied(desk: &Desk, replied: Replied) -> anyhow::Result<()> {
+    let (sender, bureau) = (plain(&replied.item.sender), plain(&replied.bureau));
+    println!("The reply is sealed to {sender} alone, and stored at the bureau {bureau} for her to fetch.");
+    if replied.had_arrived {
+        println!("The same reply had arrived earlier, and she gets it once. To repeat it, give this command again.");
+    }
+    desk.note_told(&[replied.id]).context("the reply is stored, but your folder cannot note that")?;
+    eprintln!("{PROOF_ENDS}");
+    Ok(())
 }
 
 async fn move_spare(editor: &EditorArgs, out: &Path) -> anyhow::Result<()> {
@@ -252,7 +286,7 @@ async fn fetch(editor: &EditorArgs, out: &Path, json: bool) -> anyhow::Result<()
     Ok(())
 }
 
-fn in_words(Fetched { item, facts, flaw, .. }: &Fetched) -> String {
+pub fn in_words(Fetched { item, facts, flaw, .. }: &Fetched) -> String {
     let (time, files) = (time_in_words(item.written_ms), files_in_words(item.files, item.files_bytes));
     let lack = flaw.as_deref().unwrap_or("NO certificate");
     let facts = facts.map_or(lack.into(), |it| alibi_verify::describe_facts(it.content, it.speed, &it.attempts));

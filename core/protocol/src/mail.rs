@@ -93,6 +93,8 @@ pub enum Kind {
     Fetched,
     /// It opens one parcel of an item for one holder, and is on a shelf that [says which](Held::key_label).
     Key,
+    /// An empty file, by which one editor tells the others that she has answered an item. Its shelf [says who](Label::answered).
+    Answered,
 }
 
 /// All that a store knows of a parcel, besides its size.
@@ -103,8 +105,8 @@ pub struct Label {
     pub shelf: Shelf,
 }
 
-const KINDS: [(Kind, &str); 4] =
-    [(Kind::Item, "item"), (Kind::Reply, "reply"), (Kind::Fetched, "fetched"), (Kind::Key, "key")];
+const KINDS: [(Kind, &str); 5] =
+    [(Kind::Item, "item"), (Kind::Reply, "reply"), (Kind::Fetched, "fetched"), (Kind::Key, "key"), (Kind::Answered, "answered")];
 
 impl fmt::Display for Label {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -118,6 +120,11 @@ pub fn editors_file(manifest: &Manifest) -> UploadId {
 }
 
 impl Label {
+    /// That of this editor's sign that she has answered the item.
+    pub fn answered(id: ItemId, editor: &PublicKey) -> Self {
+        Self { kind: Kind::Answered, id, shelf: Shelf(short_hash("alibi answered 1", &(id, editor))) }
+    }
+
     /// `None` for the name of any other file.
     pub fn parse(name: &str) -> Option<Self> {
         let (kind, rest) = name.strip_suffix(".sealed")?.split_once('-')?;
@@ -151,7 +158,7 @@ impl Held {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Search {
-    /// These items or replies, the keys to them, and the word that they were fetched.
+    /// These items or replies, the keys to them, and the word that they were fetched or answered.
     Items(Vec<ItemId>),
     /// The replies in one reporter's mailbox.
     Mailbox(ShelfKey),

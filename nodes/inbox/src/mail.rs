@@ -70,7 +70,7 @@ impl Store {
         let item = Label { kind: Kind::Item, id: label.id, shelf: story };
         match label.kind {
             Kind::Reply => Ok(()),
-            Kind::Key => self.parcels.expect(item),
+            Kind::Key | Kind::Answered => self.parcels.expect(item),
             // Every bureau gets this word. Its sender heeds it only on a shelf that the item's cover names.
             Kind::Fetched => self.parcels.expect(item).or_else(|why| {
                 let others = self.parcels.list(|it| (it.kind, it.id) == (item.kind, item.id))?;
@@ -143,7 +143,8 @@ mod tests {
             let (label, sha256) = (Label { kind: Kind::Fetched, id, shelf: Shelf([2; 16]) }, Hash::of_parts(&[]));
             let put = Ask::Put { story, label, size: 0, sha256, offset, bytes: Vec::new() };
             let key = Ask::put_key(story, Label { kind: Kind::Key, ..label }, vec![1; 200]);
-            assert_eq!([Ask::ReadItem { story, file, offset }, put, key].map(is_answered), [story == shelf; 3]);
+            let sign = Ask::put_key(story, Label { kind: Kind::Answered, ..label }, Vec::new());
+            assert_eq!([Ask::ReadItem { story, file, offset }, put, key, sign].map(is_answered), [story == shelf; 4]);
         }
     }
 

@@ -13,11 +13,12 @@ use alibi_web::Server;
 
 use self::inbox::Inbox;
 use crate::watch::Watch;
-use crate::{Alert, Desk};
+use crate::{Alert, Desk, Tray};
 
 pub struct App {
     desk: Desk,
     inbox: Inbox,
+    tray: Tray,
     watch: Watch,
     _lock: File,
 }
@@ -32,7 +33,8 @@ impl App {
         let path = desk.data.join("app.lock");
         let lock = File::create(&path).map_err(|why| files::blame(&path, why))?;
         lock.try_lock().or(Err(BadInput::new("this editor's page is being served already; stop that one first")))?;
-        Ok(Self { inbox: Inbox::open(&desk, out)?, watch: Watch::open(&desk)?, desk, _lock: lock })
+        let (tray, inbox) = (Tray::new(&desk, out.clone()), Inbox::new(&desk, out));
+        Ok(Self { inbox, tray, watch: Watch::open(&desk)?, desk, _lock: lock })
     }
 
     /// Serves the page, fetches items and watches the log, until it is dropped.

@@ -1,14 +1,13 @@
 //! What the page may ask. `alibi-web` has decided who may.
 
 use std::fs::File;
-use std::io::{self, BufRead, Read};
+use std::io::{self, BufRead};
 use std::sync::Arc;
 
 use alibi_base::Hash;
-use alibi_parcel::{Draft, MESSAGE, Sources, as_posted};
+use alibi_parcel::{Draft, Sources, as_posted};
 use alibi_protocol::mail::ItemId;
 use alibi_protocol::upload::measure;
-use alibi_records::item::Listed;
 use alibi_verify::{Certificate, Listing};
 use alibi_web::{Answer, assets, download, live};
 use anyhow::{Context, anyhow};
@@ -18,38 +17,29 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures_util::TryStreamExt;
-use serde::Serialize;
+use serde::Deserialize;
 use tokio::task::spawn_blocking;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
 use super::App;
 use super::upload::{self, Upload};
-use crate::Replied;
 use crate::folder::{Folder, inside};
-use crate::reply::Written;
+use crate::{Mark, Query, Replied, Tray};
 
 type Shared = State<Arc<App>>;
 
-/// What an item holds.
-#[derive(Serialize)]
-struct Opened {
-    /// Only ever as its sender signed it.
-    message: String,
-    files: Vec<Shown>,
-    /// Why the message, or the list of files too, is left out.
-    flaw: Option<String>,
-    /// What `alibi verify` prints, or why it fails.
-    certificate: Result<String, String>,
-    /// What its facts are about, in words.
-    policy: Option<String>,
-    replies: Vec<Written>,
+#[derive(Deserialize)]
+struct Marking {
+    mark: Mark,
+    which: Which,
 }
 
-#[derive(Serialize)]
-struct Shown {
-    path: String,
-    size: u64,
-    flaw: Option<String>,
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Which {
+    Item(ItemId),
+    /// All that match, of those that she has been shown.
+    All(Query, u64),
 }
 
 pub fn all(app: Arc<App>) -> Router {
@@ -58,6 +48,9 @@ pub fn all(app: Arc<App>) -> Router {
         ("desk/page/desk.css", include_str!("../../page/desk.css")),
         ("desk/page/desk.js", include_str!("../../page/desk.js")),
         ("desk/page/item.js", include_str!("../../page/item.js")),
+        ("desk/page/keys.js", include_str!("../../page/keys.js")),
+        ("desk/page/list.js", include_str!("../../page/list.js")),
+        ("desk/page/rows.js", include_str!("../../page/rows.js")),
         ("desk/page/reply.js", include_str!("../../page/reply.js")),
         ("desk/page/watch.js", include_str!("../../page/watch.js")),
     ]);
@@ -66,12 +59,18 @@ pub fn all(app: Arc<App>) -> Router {
         .route("/watch", live(app.watch.state.subscribe()))
         .route("/fetch", post(async |State(app): Shared| app.watch.delivered.notify_one()))
         .route("/clear", post(async |State(app): Shared, Json(ids): Json<Vec<Hash>>| app.watch.clear(&ids)))
-        .route("/items/{id}", get(open))
+        .route("/list", post(async |app, Json(query): Json<Query>| read(app, move |tray| tray.list(&query)).await))
+        .route("/reporters", get(async |app| read(app, Tray::correspondents).await))
+        .route("/mark", post(mark))
+        .route("/remove", post(async |app, Json(id)| change(app, move |app| app.tray.remove(id)).await))
+        .route("/items/{id}", get(async |app, Path(id)| read(app, move |tray| tray.open(id)).await))
+        .route("/items/{id}/thread", get(async |app, Path(id)| read(app, move |tray| tray.end_of_thread(id)).await))
         .route("/items/{id}/file/{path}", get(give_file))
         .route("/items/{id}/intact/{path}", post(async |app, path| intact(app, path).await.map(drop)))
         .route("/items/{id}/verify/{path}", post(verify_own))
         .route("/items/{id}/verify-copy/{name}", post(verify_copy))
-        .route("/items/{id}/reply", post(reply))
+        .route("/items/{id}/reply", post(async |app, id, body| reply(app, id, false, body).await))
+        .route("/items/{id}/write", post(async |app, id, body| reply(app, id, true, body).await))
         .route("/items/{id}/dismiss", post(dismiss))
         .with_state(app)
         .merge(page)
@@ -88,26 +87,30 @@ fn reader(body: Body) -> impl BufRead + Send {
     SyncIoBridge::new(StreamReader::new(body.into_data_stream().map_err(io::Error::other)))
 }
 
-async fn open(State(app): Shared, Path(id): Path<ItemId>) -> Answer<Json<Opened>> {
-    let open = move || {
-        let folder = app.folder(id)?;
-        let (mut files, mut message) = (Vec::new(), String::new());
-        let mut read = || {
-            let (words, others): (Vec<_>, _) = folder.listed()?.into_iter().partition(|file| file.path == MESSAGE);
-            let flaw = |file: &Listed| folder.glance(file).err().map(|why| why.to_string());
-            files.extend(others.into_iter().map(|it| Shown { flaw: flaw(&it), size: it.size, path: it.path }));
-            for listed in words {
-                folder.intact(&listed).map_err(|why| anyhow!("its message {why}"))?.read_to_string(&mut message)?;
-            }
-            anyhow::Ok(())
-        };
-        let flaw = read().err().map(|why| format!("{why:#}"));
-        let certified = folder.certified(|it, _| (it.to_string(), alibi_places::describe(&it.word.policy)));
-        let policy = certified.as_ref().ok().map(|(_, policy)| policy.clone());
-        let certificate = certified.map(|(text, _)| text).map_err(|why| format!("{why:#}"));
-        anyhow::Ok(Opened { message, files, flaw, certificate, policy, replies: app.desk.replies_to(id)? })
+/// Reads her tray, off the async threads.
+async fn read<T: Send + 'static>(
+    State(app): Shared,
+    work: impl FnOnce(&Tray) -> anyhow::Result<T> + Send + 'static,
+) -> Answer<Json<T>> {
+    Ok(Json(spawn_blocking(move || work(&app.tray)).await??))
+}
+
+/// Changes it, and tells every tab.
+async fn change(State(app): Shared, work: impl FnOnce(&App) -> anyhow::Result<()> + Send + 'static) -> Answer<()> {
+    let change = move || {
+        let changed = work(&app);
+        app.inbox.tell_of_change();
+        changed
     };
-    Ok(Json(spawn_blocking(open).await??))
+    Ok(spawn_blocking(change).await??)
+}
+
+async fn mark(app: Shared, Json(Marking { mark, which }): Json<Marking>) -> Answer<()> {
+    change(app, move |app| match which {
+        Which::Item(id) => app.desk.mark(&[id], mark),
+        Which::All(query, as_of) => app.desk.mark(&app.tray.matching(&query, Some(as_of))?, mark),
+    })
+    .await
 }
 
 /// One of the item's files, if it is as it was sent; or the certificate or the list, which `alibi verify` checks.
@@ -149,7 +152,7 @@ async fn verify_copy(State(app): Shared, Path((id, name)): Path<(ItemId, String)
     Ok(Json(spawn_blocking(verify).await??))
 }
 
-async fn reply(State(app): Shared, Path(id): Path<ItemId>, body: Body) -> Answer<Json<Replied>> {
+async fn reply(State(app): Shared, Path(id): Path<ItemId>, is_first: bool, body: Body) -> Answer<Json<Replied>> {
     let (body, shared) = (reader(body), app.clone());
     let gather = move || {
         let draft = Draft::begin_in(&shared.desk.data.join("uploads"))?;
@@ -160,8 +163,12 @@ async fn reply(State(app): Shared, Path(id): Path<ItemId>, body: Body) -> Answer
     // It goes on if the page is closed or reloaded.
     let sending = tokio::spawn(async move {
         let (sources, _draft) = spawn_blocking(gather).await??;
-        let replied = app.desk.reopened()?.reply(&id.to_string(), sources, None).await;
-        app.inbox.list.send_modify(|list| list.replies_ended += 1);
+        let desk = app.desk.reopened()?;
+        let replied = match is_first {
+            true => desk.write_first(id, sources, None).await,
+            false => desk.reply(&id.to_string(), sources, None).await,
+        };
+        app.inbox.tell_of_change();
         replied
     });
     Ok(Json(sending.await??))

@@ -33,8 +33,8 @@ pub struct Mailbox<'a> {
 #[derive(Debug, Clone, PartialEq, Serialize)]
 pub struct Reply {
     pub id: ItemId,
-    /// The item that it answers.
-    pub item: ItemId,
+    /// The item that it answers, unless the editor has written first.
+    pub item: Option<ItemId>,
     pub story: String,
     pub editor: String,
     /// By the editor's clock, in milliseconds since 1970.
@@ -222,7 +222,7 @@ pub(super) fn open(path: &Path, id: ItemId, reporter: &Reporter) -> Result<(Parc
     let (heading, contents) = (parcel.cover().as_reply(id, &reporter.network)?, &parcel.cover().contents);
     let reply = Reply {
         id,
-        item: heading.item,
+        item: heading.answers(),
         story: contents.statement.story.clone(),
         editor: heading.editor.name.clone(),
         written_ms: contents.written_ms,

@@ -272,7 +272,8 @@ fn fall_in_words(item: &str, is_certain: bool) -> String {
 fn show(reply: &Reply, is_new: bool, folder: Option<PathBuf>) {
     let (editor, time, mark) =
         (plain(&reply.editor), time_in_words(reply.written_ms), if is_new { " (new)" } else { "" });
-    println!("From {editor}, {time}, on item {} of {:?}{mark}", reply.item, reply.story);
+    let item = reply.item.map_or(String::new(), |item| format!("item {item} of "));
+    println!("From {editor}, {time}, on {item}{:?}{mark}", reply.story);
     reply.message.lines().for_each(|line| println!("  | {}", plain(line)));
     reply.files.iter().for_each(|file| println!("  {} ({})", file.path, DecimalBytes(file.size)));
     match folder {

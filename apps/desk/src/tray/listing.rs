@@ -1,0 +1,175 @@
+//! The list of her items, some at a time.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::sync::Arc;
+
+use alibi_parcel::MESSAGE;
+use alibi_protocol::mail::ItemId;
+use alibi_records::receipts::story_key;
+use alibi_verify::Listing;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use super::opening::name_of;
+use super::words::Sought;
+use super::{Entry, Look, Tray, Written, is_meant};
+use crate::Fetched;
+use crate::folder::Folder;
+
+#[derive(Debug, Clone, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Query {
+    /// Each word or "quoted phrase" must be in an item's message, files' names, sender, story or id, or in her replies to it.
+    pub words: String,
+    pub story: Option<String>,
+    /// Her name, or the start of her key.
+    pub sender: Option<String>,
+    pub only: Option<Only>,
+    /// These stay, although she has since read or answered them.
+    pub also: Vec<ItemId>,
+    /// The time and id of the last row that she has been given.
+    pub after: Option<(u64, ItemId)>,
+    pub most: Option<usize>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Only {
+    Unread,
+    Unanswered,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Rows {
+    /// The newest first.
+    pub items: Vec<Row>,
+    /// How many match, and how many of those come before these.
+    pub matching: usize,
+    pub skipped: usize,
+    /// These count what would match, whatever `only` is.
+    pub unread: usize,
+    pub unanswered: usize,
+    /// One spelling of each, among all her items.
+    pub stories: Vec<String>,
+    /// For [`Tray::matching`].
+    pub as_of: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Row {
+    #[serde(flatten)]
+    pub fetched: Fetched,
+    /// Of the message as its sender signed it, or else of its files' names.
+    pub preview: String,
+    pub is_read: bool,
+    /// None of the next three holds.
+    pub is_unanswered: bool,
+    /// A bureau has confirmed a reply of hers.
+    pub has_replied: bool,
+    /// The other editors who have.
+    pub answered_by: Vec<String>,
+    /// She has said that it needs no answer.
+    pub is_done: bool,
+}
+
+impl Look {
+    pub(super) fn replies_to(&self, id: ItemId) -> impl Iterator<Item = &Arc<Written>> {
+        self.replies.get(&id).into_iter().flatten().filter(move |reply| reply.kept.answers() == Some(id))
+    }
+
+    fn has_replied(&self, id: ItemId) -> bool {
+        self.replies_to(id).any(|reply| reply.was_stored())
+    }
+
+    fn is(&self, id: ItemId, only: Only) -> bool {
+        match only {
+            Only::Unread => !self.marks.read.contains(&id),
+            Only::Unanswered => {
+                !self.marks.done.contains(&id) && !self.marks.signs.contains_key(&id) && !self.has_replied(id)
+            }
+        }
+    }
+
+    fn passes(&self, id: ItemId, query: &Query) -> bool {
+        query.only.is_none_or(|only| self.is(id, only)) || query.also.contains(&id)
+    }
+}
+
+impl Tray {
+    pub fn list(&self, query: &Query) -> anyhow::Result<Rows> {
+        let (look, sought) = (self.look()?, Sought::new(&query.words));
+        let mut found = self.find(&look, query, &sought);
+        let count = |only| found.iter().filter(|entry| look.is(entry.item.id, only)).count();
+        let [unread, unanswered] = [Only::Unread, Only::Unanswered].map(count);
+        found.retain(|entry| look.passes(entry.item.id, query));
+        let skipped = query.after.map_or(0, |last| found.partition_point(|entry| entry.order() >= last));
+        let shown = found[skipped..].par_iter().take(query.most.unwrap_or(usize::MAX));
+        let mut stories = BTreeMap::new();
+        stories.extend(look.items.iter().map(|entry| (&entry.story, &entry.item.story)));
+        Ok(Rows {
+            items: shown.map(|entry| self.row(&look, entry, &sought)).collect(),
+            matching: found.len(),
+            skipped,
+            unread,
+            unanswered,
+            stories: stories.into_values().cloned().collect(),
+            as_of: look.number,
+        })
+    }
+
+    /// Every match, but for those that have come since she was given a list `as_of` some look.
+    pub fn matching(&self, query: &Query, as_of: Option<u64>) -> anyhow::Result<Vec<ItemId>> {
+        let look = self.look()?;
+        let found = self.find(&look, query, &Sought::new(&query.words)).into_iter();
+        let seen = found.filter(|entry| as_of.is_none_or(|number| entry.since <= number));
+        Ok(seen.map(|entry| entry.item.id).filter(|id| look.passes(*id, query)).collect())
+    }
+
+    fn find<'a>(&self, look: &'a Look, query: &Query, sought: &Sought) -> Vec<&'a Entry> {
+        let story = query.story.as_deref().map(story_key);
+        let matches = |entry: &&Entry| {
+            story.as_ref().is_none_or(|story| entry.story == *story)
+                && query.sender.as_ref().is_none_or(|typed| is_meant(typed, &entry.item))
+                && (sought.is_empty() || self.has(look, entry, sought))
+        };
+        look.items.par_iter().map(|entry| &**entry).filter(matches).collect()
+    }
+
+    /// It takes the files as they lie, since it shows nothing of them.
+    fn has(&self, look: &Look, Entry { item, text, .. }: &Entry, sought: &Sought) -> bool {
+        let read = || {
+            let folder = self.out.join(item.id.to_string());
+            let message = fs::read_to_string(folder.join(MESSAGE)).unwrap_or_default();
+            let files = (item.files > 0).then(|| Listing::read(&folder).ok()).flatten().map(|it| it.files);
+            let names = Vec::from_iter(files.iter().flatten().skip(1).map(|file| name_of(&file.path))).join(" ");
+            Some(format!("{message} {names} {} {} {}", item.sender, item.story, item.id))
+        };
+        let in_reply = |lacking: Sought, reply: &Arc<Written>| {
+            lacking.not_in(&reply.text, || reply.kept.words().map(|words| words.message))
+        };
+        look.replies_to(item.id).fold(sought.not_in(text, read), in_reply).is_empty()
+    }
+
+    pub(super) fn row(&self, look: &Look, Entry { item, .. }: &Entry, sought: &Sought) -> Row {
+        let (id, folder) = (item.id, Folder::new(&look.desk, &self.out, item.id));
+        let listed = folder.listed().unwrap_or_default();
+        let mut text = super::opening::message(&folder, &listed).unwrap_or_default();
+        if text.trim().is_empty() {
+            text = Vec::from_iter(listed.iter().skip(1).map(|file| name_of(&file.path))).join(", ");
+        }
+        let signs = look.marks.signs.get(&id).into_iter().flatten();
+        let mut answered_by = Vec::from_iter(signs.map(|shelf| look.desk.signer(id, *shelf)));
+        answered_by.sort();
+        let facts = folder.certificate().map(|_| folder.certified(|_, facts| facts));
+        Row {
+            fetched: Fetched::new(item.clone(), folder, false, facts),
+            preview: sought.preview(&text),
+            is_read: !look.is(id, Only::Unread),
+            is_unanswered: look.is(id, Only::Unanswered),
+            has_replied: look.has_replied(id),
+            answered_by,
+            is_done: look.marks.done.contains(&id),
+        }
+    }
+}
