@@ -20,7 +20,8 @@ const AGAIN = "Once an item’s folder is moved away, the desk fetches it again 
 const copy = byId("copy", HTMLInputElement);
 /** @type {(id: string) => HTMLElement} */
 const part = (id) => byId(id, HTMLElement);
-/** @type {{item: Item, isFirst: boolean, row?: Row, drawn?: string} | null} If she is writing first, the item only says to whom. */
+/** @typedef {{item: Item, isFirst: boolean, row?: Row, drawn?: string}} Shown If she is writing first, the item only says to whom. */
+/** @type {Shown | null} */
 let shown = null;
 /** @type {Record<string, string>} */
 let stranded = {};
@@ -41,7 +42,7 @@ const route = (item, verb, path) => `items/${item.id}/${verb}/${encodeURICompone
 /** @type {(path: string) => string} */
 const nameOf = (path) => path.replace(/^files\//, "");
 
-/** @param {typeof shown} next */
+/** @param {Shown | null} next */
 function begin(next) {
   shown = next;
   [part("nothing").hidden, part("item").hidden] = [Boolean(next), !next];
@@ -97,7 +98,7 @@ export const refresh = oneAtATime(async () => {
   else draw(asked, answer);
 });
 
-/** @type {(view: NonNullable<typeof shown>, opened: Opened) => void} */
+/** @type {(view: Shown, opened: Opened) => void} */
 function draw(view, { item, message, files, flaw, certificate, policy, thread }) {
   // It counts as read once it has been shown.
   const isFirstSight = !view.row && !item.is_read && !flaw;

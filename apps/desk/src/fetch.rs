@@ -18,10 +18,11 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use crate::bureau::Bureau;
-use crate::certify::Certifier;
+use crate::certify::{Certifier, is_final};
 use crate::desk::{Connection, newsroom};
 use crate::folder::Folder;
 use crate::memory::{self, Memory};
+use crate::settled::{self, Settled};
 use crate::take::{Copies, Stored, Taken, Taker};
 use crate::under_way::{Left, UnderWay};
 use crate::{Absence, Absent, Desk, Facts, Item, Stranded, Unreached};
@@ -90,36 +91,41 @@ struct Stock {
     copies: BTreeMap<ItemId, Copies>,
     /// Editors' word that they have an item, after the bureau that keeps it.
     fetched: BTreeSet<(String, Label)>,
+    /// Editors' signs that they have answered one.
+    answered: Vec<Held>,
     silent: BTreeSet<String>,
     /// Those that have an inbox, and answered.
     listed: BTreeSet<String>,
 }
 
 impl Desk {
-    /// Writes each item of her stories as `out/ID/`, unless that is there, and tells of each that is new.
+    /// Writes each item of her stories as `out/ID/`, unless that is there or she has removed it, and tells of each that is new.
     ///
     /// Only then, with the item on her disk, does its bureau get the word without which its sender keeps her copy.
     /// Fetches may run side by side, and wait for each other only briefly, over the same item in the same folder.
     pub async fn fetch(&self, out: &Path, tell: impl FnMut(&Fetched)) -> anyhow::Result<Report> {
-        self.fetch_beside(None, out, tell).await
+        self.fetch_beside(None, &mut Settled::default(), out, tell).await
     }
 
+    /// Its report leaves out the items that are `settled`.
     pub(crate) async fn fetch_beside(
         &self,
         under_way: Option<UnderWay>,
+        settled: &mut Settled,
         out: &Path,
         tell: impl FnMut(&Fetched),
     ) -> anyhow::Result<Report> {
         alibi_parcel::make_folder(out).map_err(|why| files::blame(out, why))?;
         let connection = self.connect(Vec::new()).await?;
         // That may have given her file a new key of the log's.
-        self.reopened()?.fetch_over(connection, under_way, out, tell).await
+        self.reopened()?.fetch_over(connection, under_way, settled, out, tell).await
     }
 
     async fn fetch_over(
         &self,
         connection: Connection,
         under_way: Option<UnderWay>,
+        settled: &mut Settled,
         out: &Path,
         mut tell: impl FnMut(&Fetched),
     ) -> anyhow::Result<Report> {
@@ -144,7 +150,9 @@ impl Desk {
         report.troubles.extend(read.context("the log has not shown whether items are missing").err());
         report.troubles.extend(memory.save(self).err());
         drop(turn);
-        report.troubles.extend(self.mend_records().await.err());
+        if settled.begin(&self.network) {
+            report.troubles.extend(self.mend_records().await.err());
+        }
         let mut stock = Stock::default();
         let expected = Vec::from_iter(memory.delivered.keys().copied());
         let listings = join_all(bureaus.iter().map(|bureau| list(bureau, stories.as_deref(), &expected))).await;
@@ -157,17 +165,24 @@ impl Desk {
             );
         }
 
+        let learned = self.learn_signs(&stock.answered, shards).await;
+        report.troubles.extend(learned.context("cannot learn which items other editors have answered").err());
         let (taker, stock) = (&Taker::new(self, shards, out, under_way), &stock);
         let mut wanted = Vec::from_iter(stock.copies.clone());
         // An item that has left the stores may still lack its certificate.
         let only_here = self.ids()?.into_iter().filter(|id| !stock.copies.contains_key(id) && taker.has(*id));
         wanted.extend(only_here.map(|id| (id, Copies::new())));
+        wanted.retain(|(id, copies)| {
+            let is_confirmed =
+                |shelf| copies.is_empty() || stock.listed.iter().all(|at| stock.has_word(at, *id, shelf));
+            !settled.get(*id, out, &memory).is_some_and(is_confirmed)
+        });
         wanted
             .iter_mut()
             .for_each(|(_, copies)| copies.retain(|it| !it.keys.is_empty() || !memory.others.contains(&it.held.file)));
-        wanted.sort_by_key(|(_, copies)| copies.first().map(|it| it.held.size));
+        wanted.sort_by_cached_key(|(id, copies)| (!taker.lacks(*id), copies.first().map(|it| it.held.size)));
         let certifier = &Certifier::new(shards, &self.network, &memory);
-        let first_new = wanted.iter().find(|(id, copies)| !copies.is_empty() && !taker.has(*id)).map(|(id, _)| *id);
+        let first_new = wanted.iter().find(|(id, copies)| !copies.is_empty() && taker.lacks(*id)).map(|(id, _)| *id);
         let takes = wanted.into_iter().map(|(id, copies)| async move {
             let taken = tokio::select! {
                 biased;
@@ -178,19 +193,27 @@ impl Desk {
             let before = folder.certificate();
             let confirmed = stock.confirm(&taken, &copies, bureaus).await;
             if !taker.has(id) {
-                return Ok((id, confirmed, before, Ok(None), taken, folder));
+                return Ok((id, confirmed, before, Ok(None), None, taken, folder));
             }
-            let word = match taker.turn(id).await {
-                Ok(_turn) => certifier.certify(&folder).await,
-                Err(why) => Err(why),
+            let (word, stamp) = match taker.turn(id).await {
+                Ok(_turn) => (certifier.certify(&folder).await, settled::stamp(&folder.path)),
+                Err(why) => (Err(why), None),
             };
-            Ok::<_, ItemId>((id, confirmed, before, word, taken, folder))
+            Ok::<_, ItemId>((id, confirmed, before, word, stamp, taken, folder))
         });
         let mut takes = stream::iter(Vec::from_iter(takes)).buffer_unordered(ITEMS_AT_ONCE);
         let (mut others, mut left) = (Vec::new(), Vec::new());
         while let Some(outcome) = takes.next().await {
             let outcome = outcome.map_err(|id| left.push(id));
-            let Ok((id, confirmed, before, word, taken, folder)) = outcome else { continue };
+            let Ok((id, confirmed, before, word, stamp, taken, folder)) = outcome else { continue };
+            if let (Ok(Some(word)), Some(stamp), Ok(Taken::Hers { fetched: Some(shelf), .. })) = (&word, stamp, &taken)
+                && is_final(word)
+            {
+                settled.add(id, word, *shelf, stamp);
+            }
+            if !taker.has(id) && self.is_removed(id) {
+                continue;
+            }
             report.troubles.extend(
                 confirmed.with_context(|| format!("the sender of {id} is not yet told that you have it")).err(),
             );
@@ -244,13 +267,13 @@ impl Desk {
     }
 }
 
-/// A bureau's items of these stories, and then the keys to them and its word on which of those and of the `expected` were fetched.
+/// A bureau's items of these stories, and then the keys to them and its word on which of those and of the `expected` were fetched or answered.
 async fn list(bureau: &Bureau, stories: Option<&[String]>, expected: &[ItemId]) -> Result<Vec<Held>, Unreached> {
     let shelves = stories.map(|given| given.iter().map(|story| Shelf::of_story(story)).collect());
     let mut held = bureau.list(Search::Stories(shelves)).await?;
     let ids = BTreeSet::from_iter(held.iter().map(|it| it.label.id).chain(expected.iter().copied()));
     let about = bureau.list_items(&Vec::from_iter(ids)).await?;
-    held.extend(about.into_iter().filter(|it| matches!(it.label.kind, Kind::Fetched | Kind::Key)));
+    held.extend(about.into_iter().filter(|it| matches!(it.label.kind, Kind::Fetched | Kind::Key | Kind::Answered)));
     Ok(held)
 }
 
@@ -267,6 +290,7 @@ impl Stock {
         for held in listing.inspect_err(|_| _ = self.silent.insert(bureau.name.clone()))? {
             match held.label.kind {
                 Kind::Fetched => _ = self.fetched.insert((bureau.name.clone(), held.label)),
+                Kind::Answered => self.answered.push(held),
                 Kind::Key => {
                     let copies = self.copies.get_mut(&held.label.id).into_iter().flatten();
                     let opened =
@@ -283,15 +307,18 @@ impl Stock {
         Ok(())
     }
 
+    fn has_word(&self, bureau: &str, id: ItemId, shelf: Shelf) -> bool {
+        self.fetched.contains(&(bureau.into(), Label { kind: Kind::Fetched, id, shelf }))
+    }
+
     /// Leaves her word at every bureau that lacks it, since its sender may no longer be able to ask the item's own.
     ///
     /// Only one that has the item must take it now. The next fetch tries the others again.
     async fn confirm(&self, taken: &anyhow::Result<Taken>, copies: &Copies, all: &[Arc<Bureau>]) -> anyhow::Result<()> {
         let Ok(Taken::Hers { item, fetched: Some(shelf), .. }) = taken else { return Ok(()) };
         let label = Label { kind: Kind::Fetched, id: item.id, shelf: *shelf };
-        let lacks = |bureau: &&Arc<Bureau>| {
-            self.listed.contains(&bureau.name) && !self.fetched.contains(&(bureau.name.clone(), label))
-        };
+        let lacks =
+            |bureau: &&Arc<Bureau>| self.listed.contains(&bureau.name) && !self.has_word(&bureau.name, item.id, *shelf);
         let puts = all.iter().filter(|_| !copies.is_empty()).filter(lacks).map(async |bureau| {
             let put = bureau.put(&item.story, label, None).await;
             if copies.iter().any(|it| it.bureau.name == bureau.name) { put } else { Ok(()) }
@@ -302,7 +329,7 @@ impl Stock {
     /// A silent bureau's items stay as it last showed them.
     fn absent(&self, memory: &Memory, taker: &Taker) -> Vec<Absent> {
         let fetched = BTreeSet::from_iter(self.fetched.iter().map(|(_, label)| label.id));
-        let is_known = |id| self.copies.contains_key(id) || taker.has(*id);
+        let is_known = |id| self.copies.contains_key(id) || !taker.lacks(*id);
         let absent = memory.delivered.iter().filter(|(id, _)| !is_known(id)).filter_map(|(id, delivery)| {
             let absence = if self.silent.contains(&delivery.bureau) {
                 *memory.absent.get(id)?

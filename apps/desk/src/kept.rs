@@ -246,7 +246,14 @@ mod tests {
         fs::create_dir_all(&folder).unwrap();
         Kept {
             folder,
-            address: Address { label, item: None, bureau: None, sha256: Some(Hash::of_parts(&[b"sealed"])), is_first: false, written_ms: None },
+            address: Address {
+                label,
+                item: None,
+                bureau: None,
+                sha256: Some(Hash::of_parts(&[b"sealed"])),
+                is_first: false,
+                written_ms: None,
+            },
         }
     }
 

@@ -97,7 +97,8 @@ impl Desk {
     }
 
     fn set(&self, ids: &[ItemId], kind: &str, is_set: bool) -> anyhow::Result<()> {
-        let change = |path: PathBuf| if is_set { File::create(path).map(drop) } else { unless_gone(fs::remove_file(path)) };
+        let change =
+            |path: PathBuf| if is_set { File::create(path).map(drop) } else { unless_gone(fs::remove_file(path)) };
         let change_all = || {
             self.make_marks_folder()?;
             ids.iter().try_for_each(|id| change(self.mark_path(*id, kind)))?;

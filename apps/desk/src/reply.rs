@@ -51,7 +51,13 @@ impl Desk {
         self.send(id, true, sources, bureau).await
     }
 
-    async fn send(&self, id: ItemId, is_first: bool, sources: Sources, bureau: Option<&str>) -> anyhow::Result<Replied> {
+    async fn send(
+        &self,
+        id: ItemId,
+        is_first: bool,
+        sources: Sources,
+        bureau: Option<&str>,
+    ) -> anyhow::Result<Replied> {
         let Record { item, mailbox, .. } = self.record(id).context(
             "its record is damaged; `alibi desk fetch` makes it again if a bureau has the item. Otherwise answer \
              another item of hers",
@@ -85,7 +91,8 @@ impl Desk {
             let files = contents.files().iter().map(|file| (file.path[FILES.len() + 1..].to_owned(), file.size));
             let words = Words { message: contents.message.clone(), files: files.collect() };
             let label = Label { kind: Kind::Reply, id: contents.id(), shelf: mailbox };
-            let heading = Heading::Reply(ReplyHeading { item: if is_first { ReplyHeading::NO_ITEM } else { id }, editor });
+            let heading =
+                Heading::Reply(ReplyHeading { item: if is_first { ReplyHeading::NO_ITEM } else { id }, editor });
             let cover = Cover { contents, recipients, heading, successions };
             parcel.write_all(&cover.seal(&desk.identity)?)?;
             let kept = Kept::keep(&desk, draft, Sealed { label, item: id, bureau: meant_for, is_first, words, hash })?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use alibi_base::Hash;
 use alibi_log::Shards;
-use alibi_parcel::{Draft, Parcel, Unopened};
+use alibi_parcel::{Draft, Parcel, Unopened, discard};
 use alibi_protocol::mail::{Ask, Held, ItemId, Shelf};
 use alibi_protocol::upload::UploadId;
 use alibi_verify::Listing;
@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep};
 use crate::bureau::Bureau;
 use crate::desk::{ABOUT, Record, write_json};
 use crate::entitlement::Entitlement;
+use crate::marks::unless_gone;
 use crate::remote::Remote;
 use crate::under_way::{POLL, UnderWay};
 use crate::{Desk, Item};
@@ -92,12 +93,12 @@ impl Taker {
 
     /// `None` if it is left to the next fetch.
     pub async fn take(&self, id: ItemId, copies: &Copies) -> Option<anyhow::Result<Taken>> {
-        let is_long = !self.has(id) && copies.iter().any(|it| it.held.size > SHORT_BYTES);
+        let is_long = self.lacks(id) && copies.iter().any(|it| it.held.size > SHORT_BYTES);
         let _place = if is_long { self.downloads.acquire().await.ok() } else { None };
         let (taker, own) = (self.clone(), copies.clone());
         let take = async move { taker.take_any(id, &own).await };
         match (&self.under_way, copies.first()) {
-            (Some((under_way, deadline)), Some(Stored { held, .. })) if !self.has(id) || under_way.has(id).await => {
+            (Some((under_way, deadline)), Some(Stored { held, .. })) if self.lacks(id) || under_way.has(id).await => {
                 under_way.outcome(id, held.size, take, *deadline).await
             }
             _ => Some(take.await),
@@ -106,8 +107,8 @@ impl Taker {
 
     /// An item has several parcels if it went to several bureaus, or was sealed again for new editors.
     async fn take_any(&self, id: ItemId, copies: &Copies) -> anyhow::Result<Taken> {
-        let _lock = if self.has(id) || copies.is_empty() { None } else { Some(self.give_way(id).await?) };
-        if let Some(record) = self.desk.record(id).filter(|_| self.has(id)) {
+        let _lock = if !self.lacks(id) || copies.is_empty() { None } else { Some(self.give_way(id).await?) };
+        if let Some(record) = self.desk.record(id).filter(|_| !self.lacks(id)) {
             return Ok(Taken::Hers { item: record.item, fetched: Some(record.fetched), is_new: false });
         }
         let (mut others, mut failure) = (Vec::new(), None);
@@ -138,6 +139,11 @@ impl Taker {
 
     pub fn has(&self, id: ItemId) -> bool {
         self.about(id).exists()
+    }
+
+    /// She neither has it, nor has removed it.
+    pub fn lacks(&self, id: ItemId) -> bool {
+        !self.has(id) && !self.desk.is_removed(id)
     }
 
     /// Of two downloads into one folder the slower fails, and then needs only the parcel's cover.
@@ -172,7 +178,7 @@ impl Taker {
             files_bytes: contents.files_bytes(),
             editors: masthead.editors.iter().map(|card| card.name.clone()).collect(),
         };
-        let (record, is_new) = (Record { item, mailbox: heading.mailbox, fetched: heading.fetched }, !self.has(id));
+        let (record, is_new) = (Record { item, mailbox: heading.mailbox, fetched: heading.fetched }, self.lacks(id));
         if is_new {
             let draft = Draft::begin_in(&self.out).with_context(|| self.out.display().to_string())?;
             let listing = Listing { statement: contents.statement.clone(), files: contents.listed.clone() };
@@ -182,6 +188,10 @@ impl Taker {
             draft.sync().with_context(|| self.out.display().to_string())?;
             Handle::current().block_on(self.entitlement.check(&record.item.story))?;
             draft.name(&id.to_string()).with_context(|| self.out.join(id.to_string()).display().to_string())?;
+        }
+        // She may have removed what a quicker download wrote.
+        if is_new && self.desk.is_removed(id) {
+            unless_gone(discard(&self.out.join(id.to_string())))?;
         }
         self.desk.keep(&record)?;
         Ok(Taken::Hers { item: record.item, fetched: Some(record.fetched), is_new })

@@ -29,3 +29,4 @@ pub mod service;
 #[cfg(feature = "nodes")]
 pub mod serving;
 mod strays;
+mod tray;

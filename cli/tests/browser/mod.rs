@@ -209,6 +209,42 @@ impl Browser {
         self.with(selector, &format!("it.value = {}, {tell}", json!(text)));
     }
 
+    /// Presses and releases real keys, which are parted by spaces. One such as `Ctrl+Enter` has that held.
+    pub fn press(&mut self, keys: &str) {
+        for key in keys.split(' ') {
+            let (key, modifiers) = key.strip_prefix("Ctrl+").map_or((key, 0), |key| (key, 2));
+            let (code, text) = match key {
+                "Enter" => (13, "\r"),
+                "Tab" => (9, ""),
+                "Escape" => (27, ""),
+                "ArrowDown" => (40, ""),
+                _ => (0, if key.chars().count() == 1 { key } else { "" }),
+            };
+            for (step, text) in [("keyDown", text), ("keyUp", "")] {
+                let event = json!({"type": step, "key": key, "text": text, "windowsVirtualKeyCode": code, "modifiers": modifiers});
+                self.call("Input.dispatchKeyEvent", event);
+            }
+        }
+    }
+
+    /// Types into whatever has the focus.
+    pub fn write(&mut self, text: &str) {
+        self.call("Input.insertText", json!({ "text": text }));
+    }
+
+    pub fn resize(&mut self, width: u32, height: u32) {
+        let window = json!({"width": width, "height": height, "deviceScaleFactor": 1, "mobile": false});
+        self.call("Emulation.setDeviceMetricsOverride", window);
+    }
+
+    /// Nothing that is shown reaches past the window's sides.
+    pub fn assert_fits(&mut self) {
+        let jutting = "[...document.querySelectorAll('body *:not(svg *)')].filter((it) => it.checkVisibility())
+            .filter((it) => it.getBoundingClientRect().right > innerWidth || it.getBoundingClientRect().left < 0)
+            .map((it) => it.outerHTML.slice(0, 80))";
+        assert_eq!(self.eval(jutting), json!([]));
+    }
+
     /// Has a file chooser take a file with this name and text.
     pub fn choose(&mut self, selector: &str, name: &str, text: &str) {
         let [selector, name, text] = [selector, name, text].map(|it| json!(it));
@@ -252,8 +288,7 @@ impl Browser {
 
     /// Saves a PNG of the page in a window of this size.
     pub fn screenshot(&mut self, path: &Path, width: u32, height: u32) {
-        let window = json!({"width": width, "height": height, "deviceScaleFactor": 1, "mobile": false});
-        self.call("Emulation.setDeviceMetricsOverride", window);
+        self.resize(width, height);
         let picture = self.call("Page.captureScreenshot", json!({}));
         std::fs::write(path, BASE64_STANDARD.decode(picture["data"].as_str().unwrap()).unwrap()).unwrap();
     }

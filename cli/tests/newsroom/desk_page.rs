@@ -20,7 +20,7 @@ const NAME: &str = "<img src=x> 100% #1?.html";
 const MESSAGE: &str = "<img/src=x>";
 
 /// Sends the reply until it is stored, since a stall can make any one try fail.
-fn send(page: &mut Browser) -> String {
+pub fn send(page: &mut Browser) -> String {
     eventually("the reply is stored", || {
         page.click("#send");
         let told = page.text("#sent.good, #sent.bad");
@@ -162,7 +162,7 @@ fn a_reply_arrives_once_despite_a_lost_answer_a_second_click_or_a_reload() {
     page.click("#items button");
     page.shows("#replied", "if you send the same again she gets it once");
     room.network.signal("inbox", Signal::CONT);
-    page.until("/^You replied on [^;]*;/.test(document.getElementById('replied').textContent)");
+    page.until("document.querySelectorAll('#replied .mine:not(:has(.warn))').length === 2");
     page.fill("#reply", "second");
     page.pick_file("#attach", &room.path("map"));
     page.shows("#attached", "9 bytes");

@@ -23,6 +23,7 @@ mod pages;
 mod renaming;
 mod round;
 mod stopping;
+mod tray;
 mod verifying;
 mod waiving;
 

@@ -105,8 +105,13 @@ pub struct Label {
     pub shelf: Shelf,
 }
 
-const KINDS: [(Kind, &str); 5] =
-    [(Kind::Item, "item"), (Kind::Reply, "reply"), (Kind::Fetched, "fetched"), (Kind::Key, "key"), (Kind::Answered, "answered")];
+const KINDS: [(Kind, &str); 5] = [
+    (Kind::Item, "item"),
+    (Kind::Reply, "reply"),
+    (Kind::Fetched, "fetched"),
+    (Kind::Key, "key"),
+    (Kind::Answered, "answered"),
+];
 
 impl fmt::Display for Label {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

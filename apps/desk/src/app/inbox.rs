@@ -58,8 +58,10 @@ impl Inbox {
             let began = Instant::now();
             self.list.send_modify(|list| list.is_fetching = true);
             let tell = |_: &Fetched| self.tell_of_change();
-            let report =
-                async { self.desk.reopened()?.fetch_beside(Some(under_way.clone()), &mut settled, &self.out, tell).await }.await;
+            let report = async {
+                self.desk.reopened()?.fetch_beside(Some(under_way.clone()), &mut settled, &self.out, tell).await
+            }
+            .await;
             let pause = match report.as_ref().map(|report| &report.troubles[..]) {
                 Ok([]) => FETCH_EVERY,
                 // Only a fetch begins the downloads that wait for room.

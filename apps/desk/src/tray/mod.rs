@@ -183,7 +183,9 @@ impl Tray {
         all.retain(|item| is_meant(typed, item));
         let why = match &all[..] {
             [item] => return Ok(item.clone()),
-            [] if known.is_empty() => format!("you have fetched no item of {story:?}, so you know none of its reporters"),
+            [] if known.is_empty() => {
+                format!("you have fetched no item of {story:?}, so you know none of its reporters")
+            }
             [] => format!("you have fetched no item of {story:?} from {typed:?}; its reporters are {known}"),
             _ => format!("give the start of her key: {}", Vec::from_iter(all.iter().map(named)).join(" or ")),
         };

@@ -107,8 +107,10 @@ impl Tray {
         let (look, entry) = (self.look()?, self.entry(id)?);
         let (folder, mut files) = (Folder::new(&look.desk, &self.out, id), Vec::new());
         let read = folder.listed().and_then(|listed| {
-            files.extend(listed.iter().filter(|file| file.path != MESSAGE).map(|file| {
-                Shown { path: file.path.clone(), size: file.size, flaw: folder.glance(file).err().map(|why| why.to_string()) }
+            files.extend(listed.iter().filter(|file| file.path != MESSAGE).map(|file| Shown {
+                path: file.path.clone(),
+                size: file.size,
+                flaw: folder.glance(file).err().map(|why| why.to_string()),
             }));
             message(&folder, &listed)
         });
@@ -133,7 +135,9 @@ impl Tray {
         let items = Vec::from_iter(look.items.iter().filter(|other| other.thread() == entry.thread()));
         let listed = HashSet::<_>::from_iter(items.iter().map(|other| other.item.id));
         let mut all = Vec::new();
-        all.extend(items.iter().filter(|it| Some(it.item.id) != opened).map(|it| (it.item.written_ms, Unshown::Item(it))));
+        all.extend(
+            items.iter().filter(|it| Some(it.item.id) != opened).map(|it| (it.item.written_ms, Unshown::Item(it))),
+        );
         for other in self.entries(&Vec::from_iter(look.replies.keys().copied())) {
             let is_shown = |reply: &&Arc<Written>| match reply.kept.answers() {
                 Some(item) => Some(item) != opened && listed.contains(&item),
@@ -149,7 +153,8 @@ impl Tray {
             Unshown::Item(entry) => Part::Item(self.row(look, entry, &Sought::new("")).into()),
             Unshown::Letter(reply) => Part::Letter(Letter::of(reply)),
         };
-        let mut replies = Vec::from_iter(opened.into_iter().flat_map(|id| look.replies_to(id)).map(|it| Letter::of(it)));
+        let mut replies =
+            Vec::from_iter(opened.into_iter().flat_map(|id| look.replies_to(id)).map(|it| Letter::of(it)));
         replies.sort_by_key(|letter| letter.written_ms);
         let most_before = if opened.is_some() { NEIGHBOURS } else { 3 * NEIGHBOURS };
         Thread {

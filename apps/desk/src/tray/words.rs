@@ -69,7 +69,8 @@ impl Sought {
         };
         let found = if self.is_empty() { None } else { text.split_whitespace().position(is_sought) };
         let skipped = found.unwrap_or(0).saturating_sub(LEAD_WORDS);
-        let mut letters = text.split_whitespace().skip(skipped).flat_map(|word| " ".chars().chain(word.chars())).skip(1);
+        let mut letters =
+            text.split_whitespace().skip(skipped).flat_map(|word| " ".chars().chain(word.chars())).skip(1);
         let line = String::from_iter(letters.by_ref().take(PREVIEW_LETTERS));
         format!("{}{line}{}", if skipped > 0 { "…" } else { "" }, if letters.next().is_some() { "…" } else { "" })
     }
@@ -82,7 +83,9 @@ mod tests {
     #[test]
     fn every_word_or_phrase_must_be_there_whatever_its_case_or_accents() {
         let text = Folded::default();
-        let finds = |typed| Sought::new(typed).not_in(&text, || Some("Le CAFE\u{301} de\n l’ΟΔΟΣ, 港口起重机".into())).is_empty();
+        let finds = |typed| {
+            Sought::new(typed).not_in(&text, || Some("Le CAFE\u{301} de\n l’ΟΔΟΣ, 港口起重机".into())).is_empty()
+        };
         assert_eq!(["café", "DE cafe", "\"café de\"", "οδός", "起重", "", "\"\""].map(finds), [true; 7]);
         assert_eq!(["cafes", "café quay", "\"de café\"", ".*"].map(finds), [false; 4]);
     }
