@@ -106,6 +106,7 @@ export async function step(way) {
 function listAnew() {
   [pages, chosen.also, items.scrollTop] = [[], [], 0];
   filters.forEach((filter) => (filter.ariaPressed = String(filter.value === chosen.only)));
+  drawLacking();
   relist();
 }
 

@@ -90,8 +90,7 @@ fn an_item_that_its_bureau_has_lost_is_shown_as_missing_until_she_dismisses_it()
     let mut page = Browser::open(&running.url());
     page.shows("#missing", "Missing");
     page.shows("#missing", "ana delivered an item of harbour to paris");
-    page.eval("document.getElementById('story').add(new Option('sport'))");
-    page.fill("#story", "sport");
+    page.eval("story.add(new Option('sport')), story.value = 'sport', story.dispatchEvent(new Event('change'))");
     assert_eq!(page.eval("document.getElementById('missing').children.length"), 0);
     page.fill("#story", "harbour");
     page.click("#missing button");
