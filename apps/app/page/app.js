@@ -1,6 +1,6 @@
 // The reporter's page: joining, locking, and showing whichever part fits her home.
 
-import { byId, call, live } from "../../web/page/web.js";
+import { byId, call, count, live } from "../../web/page/web.js";
 import { anyHasDraft, hasDraft, showCompose } from "./compose.js";
 import { showCountries } from "./countries.js";
 import { showMail } from "./mail.js";
@@ -33,6 +33,7 @@ function show(view) {
   part("network").textContent = home.network;
   if (part("key").textContent !== home.key) part("key").textContent = home.key;
   part("old-label").hidden = part("unprotect").hidden = !home.has_passphrase;
+  part("keep-record").textContent = home.record.is_kept ? "Destroy it, and keep none" : "Keep a record from now on";
   showCountries(home);
   showCompose(view, home);
   showMail(view, home);
@@ -63,6 +64,10 @@ onSubmit(form("unlock"), () => call("unlock", field("passphrase").value).finally
 onSubmit(form("protect"), async () => {
   if (field("new-passphrase").value !== field("same-passphrase").value) throw new Error("the two differ");
   await protect(field("new-passphrase").value);
+});
+onSubmit(form("record"), async () => {
+  const { is_kept, items } = shown?.home?.record ?? { is_kept: false, items: 0 };
+  if (!is_kept || confirm(`Destroy your record of ${count(items, "item")}, with the certificates? Your editors keep theirs.`)) await call("record", !is_kept);
 });
 part("unprotect").onclick = () => attempt(form("protect"), () => protect(null));
 part("show-settings").onclick = () => {

@@ -14,6 +14,7 @@ const NUMBER = / \(\d+\)(?=(\.[^.]*){0,2}$)/;
 
 const form = byId("compose", HTMLFormElement);
 const [story, message] = [byId("story", HTMLInputElement), byId("message", HTMLTextAreaElement)];
+const anyway = byId("anyway", HTMLInputElement);
 const [zone, sealing] = [byId("drop", HTMLElement), byId("sealing", HTMLProgressElement)];
 
 /** @type {Set<Found[]>} Each file or folder that she has added. */
@@ -28,7 +29,7 @@ let hasPosted = false;
 
 /** @param {import("./view.js").View} view @param {import("./view.js").Stored} home */
 export function showCompose(view, home) {
-  const stories = new Set([...home.items, ...view.fetched, ...home.replies].map((known) => known.story));
+  const stories = new Set([...home.items, ...view.fetched, ...home.record.newest.map((sent) => sent.item), ...home.replies].map((known) => known.story));
   redraw(byId("stories", HTMLElement), [...stories], (value) => el("option", { value }));
   sealing.value = view.sealed_bytes;
 }
@@ -39,8 +40,8 @@ export async function writeAgain(item) {
   if (message.disabled) throw new Error("first let the item that you are posting be sealed");
   if ((message.value || earlier) && !confirm("Replace what you are writing?")) return;
   const isWeaker = item.policy.never.some((code) => !policy().never.includes(code)) || ![policy().more, ""].includes(item.policy.more);
-  if (isWeaker && !confirm(`That item was ${inWords(item.policy)}. The new one will avoid only what you choose on this page.`)) return;
-  [story.value, message.value, earlier] = [item.story, words, item.files ? item : null];
+  if (isWeaker && !confirm(`That item was ${inWords(item.policy, Infinity)}. The new one will avoid only what you choose on this page.`)) return;
+  [story.value, message.value, earlier, anyway.checked] = [item.story, words, item.files ? item : null, false];
   draw();
   story.focus();
 }
@@ -208,7 +209,7 @@ async function post() {
   if (!hasPolicy()) throw new Error("first choose the countries to avoid");
   const files = [...attached].flat();
   const listed = [...attached].map((some) => some.map(({ path, file }) => [path, file.size]));
-  const letter = { story: story.value.trim(), message: message.value, never: [...shown, ...policy().never], files: listed, earlier: earlier?.id };
+  const letter = { story: story.value.trim(), message: message.value, never: [...shown, ...policy().never], anyway: anyway.checked, files: listed, earlier: earlier?.id };
   const [draft, last] = [JSON.stringify([letter, files.map(({ file }) => file.lastModified)]), unsure];
   if (last && (await settle(last.ticket))) {
     if (last.draft !== draft) throw new Error("your last try was posted, as it was before your changes. Press Post to send this as another item");
@@ -216,7 +217,7 @@ async function post() {
     for (const { path, file, again } of files) if (!(await isAsPicked(file, again))) throw changed(path);
     await seal(letter, files, draft);
   }
-  [message.value, earlier, hasPosted] = ["", null, true];
+  [message.value, earlier, hasPosted, anyway.checked] = ["", null, true, false];
   attached.clear();
   doubted.clear();
   draw();

@@ -1,10 +1,10 @@
 // The countries that she avoids, and whether that could be proved from her town.
 
-import { byId, call, chip, el } from "../../web/page/web.js";
+import { byId, call, chip, el, waived } from "../../web/page/web.js";
 import { CountryMap } from "./map.js";
 import { onSubmit, sentence, why } from "./view.js";
 
-/** @typedef {{bureaus: {name: string, spare_us: number | null, problem: string | null}[], in_the_way: string[]}} Forecast */
+/** @typedef {{bureaus: {name: string, spare_us: number | null, problem: string | null}[], in_the_way: string[], waiver: import("../../web/page/web.js").Waiver | null}} Forecast */
 
 const MOST_NAMED = 6;
 /** Clicks that come sooner than this after another share its forecast. */
@@ -14,7 +14,7 @@ const RETRY_MS = 15_000;
 const RENEW_MS = 30_000;
 
 /** @type {Record<string, string>[]} */
-const [names, outlines] = await Promise.all([call("countries"), call("app/page/map.json")]);
+export const [names, outlines] = await Promise.all([call("countries"), call("app/page/map.json")]);
 const map = new CountryMap(byId("map", SVGSVGElement), outlines, names, toggle);
 const [town, typed] = [byId("town", HTMLInputElement), byId("country", HTMLInputElement)];
 const [link, alert] = [byId("link", HTMLSelectElement), byId("not-avoided", HTMLElement)];
@@ -33,6 +33,7 @@ let reading = Promise.resolve();
 let asking = Promise.resolve();
 /** The number of the only question whose answer may be shown, and what it is about. */
 let [question, forecastFor] = [0, ""];
+let consentFor = "";
 /** Whether the town in the form is other than the saved one; an item finds no network; a hidden tab has stopped asking. */
 let [isTownUnsaved, isOffline, hasLapsed] = [false, false, false];
 
@@ -48,16 +49,19 @@ export async function settled() {
 }
 
 /** @param {string[]} codes */
-function listed(codes) {
+function listed(codes, most = MOST_NAMED) {
   const all = codes.map((code) => names[code] ?? code).sort();
-  const shown = all.length > MOST_NAMED ? [...all.slice(0, MOST_NAMED - 1), `${all.length - MOST_NAMED + 1} more`] : all;
+  const shown = all.length > most ? [...all.slice(0, most - 1), `${all.length - most + 1} more`] : all;
   return new Intl.ListFormat("en-GB").format(shown);
 }
 
 /** @param {import("./view.js").Avoided} avoided */
-export function inWords({ never, more }) {
-  return [never.length ? `avoiding ${listed(never)}` : "", more].filter(Boolean).join("; ");
+export function inWords({ never, more }, most = MOST_NAMED) {
+  return [never.length ? `avoiding ${listed(never, most)}` : "", more].filter(Boolean).join("; ");
 }
+
+/** Every country, if `inWords` leaves some out. @param {import("./view.js").Avoided} avoided */
+export const inFull = ({ never }) => never.length > MOST_NAMED && why(`All ${never.length} countries`, listed(never, Infinity));
 
 /** @param {import("./view.js").Stored} home */
 export function showCountries(home) {
@@ -95,6 +99,8 @@ function draw() {
   map.show(never);
   byId("chosen", HTMLElement).replaceChildren(...(chips.length ? chips : ["Click each country that your work must not pass through."]));
   byId("avoiding", HTMLElement).textContent = hasPolicy() ? sentence(inWords(policy())) : "First choose the countries to avoid.";
+  // Her consent was to waiving some of the countries that she had then.
+  if (consentFor !== (consentFor = JSON.stringify(policy()))) byId("anyway", HTMLInputElement).checked = false;
   if (forecastFor !== (forecastFor = JSON.stringify([policy(), savedTown]))) forecast();
 }
 
@@ -144,8 +150,9 @@ function told(answer) {
     return [notice("good", `This should be provable to the bureau ${best.name}, with ${(best.spare_us / 1000).toFixed(1)} ms to spare.`)];
   }
   const remedy = answer.in_the_way.length ? ` In the way: ${listed(answer.in_the_way)}.` : "";
+  const anyway = answer.waiver ? ` Sending anyway should waive ${waived(answer.waiver, names)}.` : "";
   const problems = answer.bureaus.map(({ name, problem }) => `to ${name}: ${problem}`);
-  return [notice("warn", `This is not provable from your town, so an item would wait.${remedy}`), why("Why not", ...problems)];
+  return [notice("warn", `This is not provable from your town, so an item would wait.${remedy}${anyway}`), why("Why not", ...problems)];
 }
 
 /** It takes whatever `--never` does. */

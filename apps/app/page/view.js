@@ -3,22 +3,25 @@
 import { el } from "../../web/page/web.js";
 
 /**
+ * @import { Waiver } from "../../web/page/web.js"
  * @typedef {{never: string[], more: string}} Avoided
- * @typedef {{content: "proved" | "not_known" | "not_proved", speed: string, unproved_round_trips: number, is_count_whole: boolean}} Facts
+ * @typedef {{content: "proved" | "waived" | "not_known" | "not_proved", speed: string, unproved_round_trips: number, is_count_whole: boolean}} Facts
  * @typedef {{is: "waiting", trouble: string | null} | {is: "stopped"} | {is: "stored", bureau: string, facts: Facts}} State
  * @typedef {{id: string, story: string, posted_ms: number, files: number, files_bytes: number, opening: string,
  *            policy: Avoided, state: State, is_offline: boolean, has_left: boolean, is_unasked: boolean,
- *            kept: string | null}} Posted
+ *            kept: string | null, anyway: boolean, waived: Waiver | null, would_waive: Waiver | null}} Posted
+ * @typedef {{item: Posted, has_certificate: boolean, may_get_one: boolean}} Sent
  * @typedef {{id: string, posted_ms: number, is_certain: boolean}} Fallen
  * @typedef {{id: string, item: string | null, story: string, editor: string, written_ms: number, message: string,
  *            files: {path: string, size: number}[]}} Reply
  * @typedef {{network: string, key: string, town: string | null, has_passphrase: boolean, policy: Avoided, replies_policy: Avoided,
  *            items: Posted[], fallen: Fallen[], replies: Reply[], answered_ms: Record<string, number>,
- *            unreadable: [string, string][], damaged: string[]}} Stored
+ *            record: {is_kept: boolean, items: number, newest: Sent[]}, unreadable: [string, string][], damaged: string[]}} Stored
  * @typedef {{id: string, editors: string[], bytes: number, held_bytes: number, unproved_round_trips: number,
  *            trouble: string | null}} Sending
- * @typedef {{is_under_way: boolean, has_stopped: boolean, passed_over: string[], answered_ms: number | null, unproved_round_trips: number, trouble: string | null}} Asking
- * @typedef {{stage: "new" | "locked" | "open", home: Stored | null, sending: Sending[], fetched: Posted[],
+ * @typedef {{is_under_way: boolean, has_stopped: boolean, passed_over: string[], waived: Waiver | null, would_waive: Waiver | null,
+ *            answered_ms: number | null, unproved_round_trips: number, trouble: string | null}} Asking
+ * @typedef {{stage: "new" | "locked" | "open", home: Stored | null, connecting: string[], sending: Sending[], stall: string | null, fetched: Posted[],
  *            sealed_bytes: number, asking: Asking, is_stranded: boolean, problem: string | null}} View
  */
 

@@ -15,6 +15,7 @@ mod door;
 mod forecast;
 mod office;
 mod posting;
+mod record;
 mod routes;
 mod seat;
 mod view;

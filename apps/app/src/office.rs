@@ -1,5 +1,6 @@
 //! What goes on by itself while her home is open: the outbox goes, replies come, and commands borrow her key.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use alibi_base::{BadInput, Home, Identity};
@@ -8,12 +9,14 @@ use alibi_newsroom::loan::Lender;
 use alibi_newsroom::mail::{Host, Interrupted, Item, Mailbox, News, Outbox};
 use alibi_newsroom::transfer::Line;
 use alibi_newsroom::transfer::upload::Progress;
+use alibi_protocol::mail::ItemId;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::posting::Postings;
+use crate::record;
 use crate::view::{Avoided, Posted, Sending, Stored, View};
 
 /// How soon the app notices what a command has done to her home.
@@ -29,6 +32,8 @@ pub struct Office {
     lender: Mutex<Option<Lender>>,
     pub closing: CancellationToken,
     pub postings: Postings,
+    /// How much of her record the page shows.
+    record_rows: AtomicUsize,
     tend_now: Notify,
     ask_now: Notify,
     /// The policy that she has consented to waive parts of, for the next asking alone.
@@ -42,7 +47,20 @@ impl Office {
         let lender = lender.inspect_err(|why| tracing::warn!("commands cannot get your key from this app: {why}"));
         let (postings, tend_now, ask_now, ask_anyway, expect_replies) = Default::default();
         let (home, key, lender) = (reporter.home, reporter.identity, Mutex::new(lender.ok()));
-        let office = Self { home, key, view, lender, closing, postings, tend_now, ask_now, ask_anyway, expect_replies };
+        let record_rows = record::ROWS.into();
+        let office = Self {
+            home,
+            key,
+            view,
+            lender,
+            closing,
+            postings,
+            record_rows,
+            tend_now,
+            ask_now,
+            ask_anyway,
+            expect_replies,
+        };
         office.look();
         office
     }
@@ -85,7 +103,8 @@ impl Office {
             if self.closing.is_cancelled() {
                 return false;
             }
-            match self.reporter().map_err(Into::into).and_then(|reporter| Stored::read(&reporter, view.home.clone())) {
+            let read = |reporter| Stored::read(&reporter, view.home.clone(), self.record_rows.load(Relaxed));
+            match self.reporter().map_err(Into::into).and_then(read) {
                 Ok(home) => {
                     // Their rows have the facts from before.
                     let fallen =
@@ -120,6 +139,11 @@ impl Office {
         self.ask()
     }
 
+    pub fn show_older(&self) {
+        self.record_rows.fetch_add(record::ROWS, Relaxed);
+        self.look();
+    }
+
     pub fn posted(&self) {
         self.look();
         self.tend_now.notify_one();
@@ -136,7 +160,12 @@ impl Office {
     async fn tend_outbox(&self) {
         while !self.closing.is_cancelled() {
             let watched = async { Outbox::of(&self.reporter()?).watch(true, self).await };
-            let wait = match watched.await {
+            let watched = watched.await;
+            let stall = watched.as_ref().err().map(|why| format!("{why:#}"));
+            self.view.send_if_modified(|view| {
+                !self.closing.is_cancelled() && std::mem::replace(&mut view.stall, stall) != view.stall
+            });
+            let wait = match watched {
                 Ok(()) => LOOK_EVERY,
                 Err(why) => {
                     self.show(|view| view.sending.clear());
@@ -217,6 +246,25 @@ impl Office {
     }
 }
 
+/// Shows that a route is being sought for an item, until it is dropped.
+struct Connecting<'a>(&'a Office, ItemId);
+
+impl<'a> Connecting<'a> {
+    fn begin(office: &'a Office, id: ItemId) -> Self {
+        office.show(|view| {
+            view.connecting.push(id);
+            view.stall = None;
+        });
+        Self(office, id)
+    }
+}
+
+impl Drop for Connecting<'_> {
+    fn drop(&mut self) {
+        self.0.show(|view| view.connecting.retain(|id| *id != self.1));
+    }
+}
+
 /// For work under her policy for replies, which must stop when she changes that.
 struct UnderPolicy<'a>(&'a Office, Avoided);
 
@@ -243,6 +291,7 @@ impl Host for UnderPolicy<'_> {
 
 impl Host for Office {
     async fn connect(&self, reporter: &Reporter, profile: Profile) -> anyhow::Result<Line> {
+        let _shown = profile.item.map(|tag| Connecting::begin(self, ItemId::new(&self.key.public(), tag)));
         let reached = async { Ok(Line::when_ready(Client::start(reporter, profile)?).await?.0) }.await;
         let is_stranded = match reached.as_ref().err().and_then(anyhow::Error::downcast_ref) {
             Some(Refusal::NoRelayAnswers | Refusal::BureauSilent) => reporter.has_been_away(),

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use alibi_base::BadInput;
 use alibi_client::{Town, passphrase};
-use alibi_newsroom::mail::{Mailbox, Outbox};
+use alibi_newsroom::mail::{Mailbox, Outbox, Record};
 use alibi_places::{countries, locate, parse_countries};
 use alibi_proof::{Country, Policy};
 use alibi_protocol::Invitation;
 use alibi_protocol::advice::LastMile;
 use alibi_protocol::mail::ItemId;
+use alibi_verify::{Certificate, Listing};
 use alibi_web::{Answer, assets, download, live};
 use anyhow::Context;
 use axum::body::Bytes;
@@ -26,6 +27,7 @@ use tokio_util::io::SyncIoBridge;
 use crate::door::Door;
 use crate::forecast::{self, Forecast, avoiding};
 use crate::posting::{self, Letter, MAX_LETTER_BYTES, PART_BYTES};
+use crate::record;
 
 type State = extract::State<Arc<Door>>;
 
@@ -57,6 +59,10 @@ pub fn all(door: Arc<Door>) -> Router {
         .route("/post", post(post_item))
         .route("/withdraw", post(withdraw_item))
         .route("/items/{id}/message", get(message))
+        .route("/sent/{id}", get(open_sent))
+        .route("/sent/{id}/{name}", get(sent_file))
+        .route("/older", post(async |door: State| Answer::Ok(door.office().map(|office| office.show_older())?)))
+        .route("/record", post(keep_record))
         .route("/remove", post(remove))
         .route("/resume", post(resume))
         .route("/anyway", post(send_anyway))
@@ -177,7 +183,35 @@ async fn message(door: State, Path(id): Path<ItemId>) -> Answer<Json<String>> {
 }
 
 async fn remove(door: State, Json(id): Json<ItemId>) -> Answer<()> {
-    Ok(door.office()?.change_outbox(move |outbox| outbox.remove(&id.to_string()).map(drop)).await?)
+    let office = door.office()?;
+    office.change_outbox(move |outbox| outbox.remove(&id.to_string()).map(drop)).await?;
+    office.show(|view| view.fetched.retain(|item| item.id != id));
+    Ok(())
+}
+
+async fn open_sent(door: State, Path(id): Path<ItemId>) -> Answer<Json<record::Opened>> {
+    Ok(Json(record::open(&door.office()?.reporter()?, id)?))
+}
+
+async fn sent_file(door: State, Path((id, name)): Path<(ItemId, String)>) -> Answer<Response> {
+    let recorded = record::find(&door.office()?.reporter()?, id)?;
+    let text = match &*name {
+        Certificate::FILE => recorded.certificate().map(|certificate| certificate.to_json()),
+        Listing::FILE => Some(serde_json::to_string_pretty(recorded.listing())?),
+        _ => None,
+    };
+    Ok(download(&name, std::io::Cursor::new(text.context("your record has no such file")?)))
+}
+
+async fn keep_record(door: State, Json(is_kept): Json<bool>) -> Answer<()> {
+    let office = door.office()?;
+    blocking(move || {
+        Record::of(&office.reporter()?).keep(is_kept)?;
+        office.show(|view| view.fetched.retain(|_| is_kept));
+        office.look();
+        Ok(())
+    })
+    .await
 }
 
 async fn resume(door: State, Json(id): Json<ItemId>) -> Answer<()> {

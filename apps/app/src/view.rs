@@ -10,6 +10,8 @@ use alibi_protocol::mail::ItemId;
 use alibi_records::Disowned;
 use serde::Serialize;
 
+use crate::record;
+
 /// So much of an item's message tells her which item it is.
 const OPENING_BYTES: usize = 200;
 
@@ -17,9 +19,13 @@ const OPENING_BYTES: usize = 200;
 pub struct View {
     pub stage: Stage,
     pub home: Option<Stored>,
+    /// The items for which a route is being sought.
+    pub connecting: Vec<ItemId>,
+    /// Why the outbox's last round broke off.
+    pub stall: Option<String>,
     /// The items that are leaving.
     pub sending: Vec<Sending>,
-    /// Those that an editor has fetched since the app started. Her home keeps only their ids and times.
+    /// Those that an editor has fetched since the app started. She may keep no record of them.
     pub fetched: Vec<Posted>,
     /// How much has come of what the page is posting.
     pub sealed_bytes: u64,
@@ -50,6 +56,7 @@ pub struct Stored {
     pub replies_policy: Avoided,
     pub items: Vec<Posted>,
     pub fallen: Vec<Fallen>,
+    record: record::Shown,
     replies: Vec<Reply>,
     /// When she posted each answered item that has left her outbox.
     answered_ms: BTreeMap<ItemId, u64>,
@@ -152,11 +159,13 @@ impl Posted {
 
 impl Stored {
     /// It opens no seal that it opened for the `last`.
-    pub fn read(reporter: &Reporter, last: Option<Self>) -> anyhow::Result<Self> {
+    pub fn read(reporter: &Reporter, last: Option<Self>, record_rows: usize) -> anyhow::Result<Self> {
         let (outbox, mailbox) = (Outbox::of(reporter), Mailbox::of(reporter));
-        let (items, mut replies) = last.map(|last| (last.items, last.replies)).unwrap_or_default();
+        let (items, record, mut replies) = last.map(|last| (last.items, last.record, last.replies)).unwrap_or_default();
         let mut openings = BTreeMap::from_iter(items.into_iter().map(|item| (item.id, item.opening)));
         let listing = outbox.list()?;
+        let (record, mut unreadable) = record.renewed(reporter, record_rows, listing.disowned.as_ref())?;
+        unreadable.extend(listing.damaged.iter().map(|why| (why.id, why.to_string())));
         let mut damaged = Vec::from_iter(reporter.damage());
         if BTreeSet::from_iter(mailbox.ids()?) != replies.iter().map(|reply| reply.id).collect() {
             match mailbox.replies() {
@@ -180,15 +189,16 @@ impl Stored {
             replies_policy: Avoided::for_replies(reporter),
             items: listing.kept.iter().chain(&listing.items).map(posted).collect(),
             fallen: Fetched::of(reporter).fallen()?,
+            record,
             replies,
             answered_ms,
-            unreadable: listing.damaged.iter().map(|why| (why.id, why.to_string())).collect(),
+            unreadable,
             damaged,
         })
     }
 }
 
-fn shortened(message: String) -> String {
+pub fn shortened(message: String) -> String {
     if message.len() > OPENING_BYTES {
         format!("{}…", &message[..message.floor_char_boundary(OPENING_BYTES)])
     } else {

@@ -1,6 +1,6 @@
 // One item and its thread: reading, marking and removing it, and saving and verifying its files.
 
-import { byId, call, count, el, oneAtATime, redraw, size, when } from "../../web/page/web.js";
+import { byId, call, count, el, oneAtATime, redraw, size, waived, when } from "../../web/page/web.js";
 import { attempt } from "./keys.js";
 import { focusList, listFrom, neighbourOf, showCurrent } from "./list.js";
 import { dropDraft, hasDraft, showDraft } from "./reply.js";
@@ -51,7 +51,7 @@ function begin(next) {
   if (!next) return;
   part("more-files").hidden = part("all-from").hidden = part("actions").hidden = true;
   part("letter").hidden = next.isFirst;
-  ["message", "facts", "policy", "files", "verified", "certificate", "uncertified", "altered", "answered", "before", "replied", "after"].forEach((id) => part(id).replaceChildren());
+  ["message", "facts", "waiver", "policy", "files", "verified", "certificate", "uncertified", "altered", "answered", "before", "replied", "after"].forEach((id) => part(id).replaceChildren());
   showStranded(stranded);
   showDraft(next.item, next.isFirst);
   refresh();
@@ -108,7 +108,9 @@ function draw(view, { item, message, files, flaw, certificate, policy, thread })
   // No fact stands without its certificate.
   part("facts").replaceChildren(...(certificate.Err ? [] : factsOf(item)));
   if (certificate.Err) part("verified").replaceChildren();
-  part("policy").textContent = policy ? `The sender’s policy: ${policy}` : "";
+  const waiver = certificate.Err ? null : item.facts?.waived;
+  part("policy").textContent = policy ? `The sender’s policy${waiver ? ", without what she waived" : ""}: ${policy}` : "";
+  part("waiver").textContent = waiver ? `She sent it anyway, without proof for ${waived(waiver)}. It was sealed, but may have passed through there.` : "";
   part("uncertified").textContent = certificate.Err ?? "";
   part("answered").replaceChildren(...(item.answered_by.length ? ["Answered by ", el("bdi", {}, item.answered_by.join(", ")), ". Only the reporter can read what was said."] : []));
   const flawed = files.filter((file) => file.flaw).length;

@@ -1,7 +1,7 @@
 // The keyboard. A key presses one of the page's own controls, so it does nothing that a click could not.
 
 import { byId } from "../../web/page/web.js";
-import { focusList, step } from "./list.js";
+import { focusList, relist, step } from "./list.js";
 
 const part = (/** @type {string} */ id) => byId(id, HTMLElement);
 
@@ -24,6 +24,12 @@ const press = (selector) => () => {
 
 function back() {
   part("back").click();
+}
+
+async function leaveSearch() {
+  part("search").blur();
+  await relist();
+  if (document.activeElement === document.body) focusList();
 }
 
 /** @type {Record<string, () => unknown>} */
@@ -51,8 +57,8 @@ const KEYS = {
 function meaning({ key, target, ctrlKey, metaKey, altKey, repeat }) {
   if (target === part("reply") && key === "Enter" && (ctrlKey || metaKey)) return repeat ? () => {} : press("#send");
   if (ctrlKey || metaKey || altKey) return null;
-  if (target === part("search") && ["Enter", "ArrowDown"].includes(key)) return focusList;
-  if (target instanceof Element && target.matches("input, textarea, select")) return key === "Escape" && target !== part("search") ? back : null;
+  if (target === part("search") && ["Enter", "ArrowDown", "Escape"].includes(key)) return leaveSearch;
+  if (target instanceof Element && target.matches("input, textarea, select")) return key === "Escape" ? back : null;
   if (target instanceof Node && part("items").contains(target)) key = { ArrowDown: "j", ArrowUp: "k" }[key] ?? key;
   return Object.hasOwn(KEYS, key) && (!repeat || "jk".includes(key)) ? KEYS[key] : null;
 }

@@ -55,7 +55,7 @@ function draw({ items: rows, matching, skipped, unread, unanswered, stories }) {
   part("paging").hidden = !matching;
   part("shown").textContent = `${(skipped + 1).toLocaleString("en")}–${(skipped + rows.length).toLocaleString("en")} of ${matching.toLocaleString("en")}`;
   [newer.disabled, older.disabled] = [!pages.length, skipped + rows.length >= matching];
-  Object.assign(part("mark-all"), chosen.only === "unanswered" ? { hidden: !unanswered, textContent: "All done" } : { hidden: !unread, textContent: "All read" });
+  Object.assign(part("mark-all"), chosen.only === "unanswered" ? { hidden: !unanswered, textContent: "Mark all done" } : { hidden: !unread, textContent: "Mark all read" });
   drawLacking();
   tell(stories.length > 0);
 }
@@ -71,7 +71,11 @@ export function showCurrent() {
   }
 }
 
-export const focusList = () => (rowOf(opened()) ?? items.querySelector("button"))?.focus();
+/** With no row to go to, it leaves any field, so that keys work again. */
+export function focusList() {
+  if (document.activeElement instanceof HTMLElement) document.activeElement.blur();
+  (rowOf(opened()) ?? items.querySelector("button"))?.focus();
+}
 
 /** The item that would be open if this one went. @param {string} id */
 export function neighbourOf(id) {

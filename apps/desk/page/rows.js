@@ -1,11 +1,11 @@
 // How an item looks in a list or a thread.
 
-import { badge, count, el, size, when } from "../../web/page/web.js";
+import { badge, count, el, size, verdict, when } from "../../web/page/web.js";
 
 /**
  * @typedef {{unproved: number, unclosed: number, missing: number, is_partial: boolean}} Attempts
  * @typedef {{id: string, story: string, sender: string, sender_key: string, bureau: string, written_ms: number, files: number, files_bytes: number}} Item
- * @typedef {Item & {facts: {content: "proved" | "not_known" | "not_proved", speed: string, attempts: Attempts} | null, flaw: string | null, preview: string,
+ * @typedef {Item & {facts: {content: string, speed: string, waived: import("../../web/page/web.js").Waiver | null, attempts: Attempts} | null, flaw: string | null, preview: string,
  *   is_read: boolean, is_unanswered: boolean, has_replied: boolean, answered_by: string[], is_done: boolean}} Row
  */
 
@@ -15,10 +15,9 @@ export function factsOf({ facts, flaw }, isBrief = false) {
   const { unproved, unclosed, missing, is_partial } = facts.attempts;
   const isOpen = unclosed || missing || is_partial;
   const trips = `${isBrief ? unproved.toLocaleString("en") : count(unproved, "round trip")} Unproved`;
-  const content = facts.content === "proved" ? badge("good", `All content Proved ${facts.speed.replaceAll("_", " ")}`)
-    : badge("bad", facts.content === "not_known" ? "Content NOT KNOWN to be Proved" : "Content NOT all Proved");
-  if (isBrief && !unproved && !isOpen) return [content];
-  return [content, badge(unproved || isOpen ? "warn" : "", isOpen ? `At least ${trips}` : trips)];
+  const content = verdict(facts, facts.waived);
+  if (isBrief && !unproved && !isOpen) return content;
+  return [...content, badge(unproved || isOpen ? "warn" : "", isOpen ? `At least ${trips}` : trips)];
 }
 
 /** The time if it is today's, and otherwise the day. @param {number} unixMillis */

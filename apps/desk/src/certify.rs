@@ -10,7 +10,7 @@ use alibi_log::{Locate, Shards, Vouch};
 use alibi_protocol::mail::ItemId;
 use alibi_records::Network;
 use alibi_records::footing::Footing;
-use alibi_records::receipts::{Attempts, Checkpoint, Day, ItemMark};
+use alibi_records::receipts::{Checkpoint, Day, ItemMark};
 use alibi_records::word::Word;
 use alibi_verify::{Certificate, Listing};
 use anyhow::{Context, ensure};
@@ -27,8 +27,6 @@ const CHECKPOINT_TIME: Duration = Duration::from_secs(12);
 /// An item can be fetched a moment before its sender's last receipts are saved.
 const CLOSING_TIME: Duration = Duration::from_secs(3);
 const ASK_GAP: Duration = Duration::from_millis(300);
-/// A sender who was cut off brings her last receipts when she next connects. They are looked for during so many days.
-const OPEN_DAYS: u16 = 30;
 /// A check serves items whose first day is no earlier than its own. One that took longer to arrive waits for another.
 const DAYS_ON_ITS_WAY: u16 = 7;
 
@@ -88,19 +86,19 @@ impl<'a> Certifier<'a> {
             write(&kept.with(footing))?;
         }
         let patience = if word.is_none() { self.begun + CLOSING_TIME } else { Instant::now() };
-        while (std::mem::take(&mut is_retired) || !word.as_ref().is_some_and(is_final))
+        while (std::mem::take(&mut is_retired) || !word.as_ref().is_some_and(Word::is_final))
             && let Ok(listing) = Listing::read(&folder.path)
             && let Some((certificate, newer)) =
                 self.ask(listing, folder).await.inspect_err(|_| self.has_failed.store(true, Relaxed))?
         {
-            let fuller = word.as_ref().filter(|word| shows_more(word, &newer));
-            if fuller.is_some_and(|word| !shows_more(&newer, word)) {
+            let fuller = word.as_ref().filter(|word| word.shows_more_than(&newer));
+            if fuller.is_some_and(|word| !newer.shows_more_than(word)) {
                 break;
             }
             let certificate = self.footing(&newer).await.into_iter().fold(certificate, Certificate::with);
             fuller.into_iter().try_for_each(set_aside)?;
             write(&certificate)?;
-            if is_final(word.insert(newer)) || Instant::now() >= patience {
+            if word.insert(newer).is_final() || Instant::now() >= patience {
                 break;
             }
             sleep(ASK_GAP).await;
@@ -142,28 +140,6 @@ impl<'a> Certifier<'a> {
     }
 }
 
-pub fn is_final(word: &Word) -> bool {
-    let is_old = word.given_on.0.saturating_sub(word.last_day.0) > OPEN_DAYS;
-    word.attempts.is_counted() || is_old && !word.attempts.awaits_a_bureau()
-}
-
-/// Whether `one` shows anything that `other` does not. A later word may show less, after a prune, a loss or a revocation.
-fn shows_more(one: &Word, other: &Word) -> bool {
-    let shown = |word: &Word| {
-        let Attempts { sessions, unclosed, proved, unproved, is_exposed, doubt, .. } = word.attempts;
-        [
-            sessions,
-            sessions - unclosed,
-            proved + unproved,
-            unproved,
-            is_exposed.into(),
-            doubt.is_none().into(),
-            word.sender_name.is_some().into(),
-        ]
-    };
-    std::iter::zip(shown(one), shown(other)).any(|(one, other)| one > other)
-}
-
 fn word_of(certificate: &Certificate, folder: &Folder) -> Option<Word> {
     Some(folder.check(certificate).ok()?.word)
 }
@@ -171,7 +147,7 @@ fn word_of(certificate: &Certificate, folder: &Folder) -> Option<Word> {
 #[cfg(test)]
 mod tests {
     use alibi_base::PublicKey;
-    use alibi_records::receipts::{Doubt, ItemTag};
+    use alibi_records::receipts::{Attempts, Doubt, ItemTag};
 
     use super::*;
 
@@ -199,15 +175,17 @@ mod tests {
         let whole = Attempts { sessions: 1, proved: 5, ..Attempts::default() };
         let [proved, unheard, lost] = [whole, whole.doubting(Doubt::Unheard), whole.doubting(Doubt::Loss)]
             .map(|attempts| Word { given_on: Day(999), ..word(attempts, None) });
-        assert_eq!([&proved, &unheard, &lost].map(is_final), [true, false, true]);
-        assert!(shows_more(&proved, &unheard) && !shows_more(&unheard, &proved) && !shows_more(&unheard, &lost));
+        assert_eq!([&proved, &unheard, &lost].map(Word::is_final), [true, false, true]);
+        assert!(
+            proved.shows_more_than(&unheard) && !unheard.shows_more_than(&proved) && !unheard.shows_more_than(&lost)
+        );
     }
 
     #[test]
     fn a_word_given_after_a_prune_or_a_revocation_shows_less_than_the_one_before() {
         let open = Attempts { sessions: 2, unclosed: 1, proved: 5, unproved: 3, ..Attempts::default() };
         let kept = word(open, Some("ana"));
-        let compare = |newer| (shows_more(&newer, &kept), shows_more(&kept, &newer));
+        let compare = |newer: Word| (newer.shows_more_than(&kept), kept.shows_more_than(&newer));
         assert_eq!(compare(word(Attempts { unproved: 0, is_partial: true, ..open }, Some("ana"))), (false, true));
         assert_eq!(compare(word(open, None)), (false, true));
         assert_eq!(compare(word(Attempts { unclosed: 0, ..open }, Some("ana"))), (true, false));

@@ -18,7 +18,7 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use crate::bureau::Bureau;
-use crate::certify::{Certifier, is_final};
+use crate::certify::Certifier;
 use crate::desk::{Connection, newsroom};
 use crate::folder::Folder;
 use crate::memory::{self, Memory};
@@ -207,7 +207,7 @@ impl Desk {
             let outcome = outcome.map_err(|id| left.push(id));
             let Ok((id, confirmed, before, word, stamp, taken, folder)) = outcome else { continue };
             if let (Ok(Some(word)), Some(stamp), Ok(Taken::Hers { fetched: Some(shelf), .. })) = (&word, stamp, &taken)
-                && is_final(word)
+                && word.is_final()
             {
                 settled.add(id, word, *shelf, stamp);
             }

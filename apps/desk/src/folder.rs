@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, Seek};
 use std::path::{Component, Path, PathBuf};
 
-use alibi_proof::Speed;
+use alibi_proof::{Speed, Waiver};
 use alibi_protocol::mail::ItemId;
 use alibi_protocol::upload::measure;
 use alibi_records::item::Listed;
@@ -19,7 +19,7 @@ use crate::Desk;
 const FAILS: &str = "The certificate FAILS";
 
 /// What an item's certificate says of it.
-#[derive(Debug, Clone, Copy, Serialize)]
+#[derive(Debug, Clone, Serialize)]
 pub struct Facts {
     pub content: Content,
     /// Whether that is Proved.
@@ -27,6 +27,8 @@ pub struct Facts {
     /// The speed that its Proved round trips all rule out.
     pub speed: Speed,
     pub attempts: Attempts,
+    /// What its sender left unproved. The other facts are about the rest of her policy.
+    pub waived: Option<Waiver>,
 }
 
 /// What has become of a file since it was fetched.
@@ -117,6 +119,7 @@ impl Folder {
             content_proved: word.content().is_proved(),
             speed: word.speed(),
             attempts: word.attempts,
+            waived: word.waived.if_any().cloned(),
         })
     }
 

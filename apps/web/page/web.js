@@ -170,6 +170,28 @@ export function chip(name, remove) {
 /** @type {(tone: string, words: string) => HTMLElement} */
 export const badge = (tone, words) => el("span", { className: `badge ${tone}` }, words);
 
+/** @typedef {{never: string[], areas: boolean, never_twice: boolean}} Waiver */
+
+const regions = new Intl.DisplayNames("en", { type: "region" });
+
+/** All that a waiver names. @type {(waiver: Waiver, names?: Record<string, string>) => string} */
+export function waived({ never, areas, never_twice }, names = {}) {
+  const parts = never.map((code) => names[code] ?? regions.of(code) ?? code).sort();
+  return new Intl.ListFormat("en-GB").format([...parts, ...(areas ? ["the drawn areas"] : []), ...(never_twice ? ["never-twice"] : [])]);
+}
+
+/**
+ * What is known of an item's content. Both pages word it here, so neither can call an item Proved and leave out what was waived.
+ * @type {(facts: {content: string, speed: string}, waiver: Waiver | null, names?: Record<string, string>) => HTMLElement[]}
+ */
+export function verdict({ content, speed }, waiver, names) {
+  const how = speed.replaceAll("_", " ");
+  if (content === "proved" && !waiver) return [badge("good", `All content Proved ${how}`)];
+  if (content === "waived" && waiver) return [badge("warn waived", `Waived: ${waived(waiver, names)}. The rest Proved ${how}`)];
+  const failure = badge("bad", content === "not_proved" ? "Content NOT all Proved" : "Content NOT KNOWN to be Proved");
+  return waiver ? [failure, badge("warn waived", `Waived: ${waived(waiver, names)}`)] : [failure];
+}
+
 /**
  * Makes a function that does this work after any that is under way. The calls that come meanwhile share one run.
  * @param {() => Promise<unknown>} work

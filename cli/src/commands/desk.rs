@@ -289,7 +289,10 @@ async fn fetch(editor: &EditorArgs, out: &Path, json: bool) -> anyhow::Result<()
 pub fn in_words(Fetched { item, facts, flaw, .. }: &Fetched) -> String {
     let (time, files) = (time_in_words(item.written_ms), files_in_words(item.files, item.files_bytes));
     let lack = flaw.as_deref().unwrap_or("NO certificate");
-    let facts = facts.map_or(lack.into(), |it| alibi_verify::describe_facts(it.content, it.speed, &it.attempts));
+    let facts = facts.as_ref().map_or(lack.into(), |it| {
+        let waived = it.waived.as_ref().map(|waiver| format!("; {}", waiver.warning())).unwrap_or_default();
+        alibi_verify::describe_facts(it.content, it.speed, &it.attempts) + &waived
+    });
     plain(&format!("{}  from {}  {time}  {:?}  {files}, at {}: {facts}", item.id, item.sender, item.story, item.bureau))
 }
 

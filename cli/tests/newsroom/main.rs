@@ -20,6 +20,7 @@ mod losses;
 mod model;
 mod outbox;
 mod pages;
+mod record;
 mod renaming;
 mod round;
 mod stopping;

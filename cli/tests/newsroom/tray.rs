@@ -64,9 +64,10 @@ fn an_editor_works_through_her_items_by_keyboard_and_her_marks_and_threads_outla
         tab.press("/");
         tab.write(words);
         lists(tab, found);
+        tab.press("Enter");
     }
     tab.fill("#search", "");
-    tab.press("Enter 2");
+    tab.press("2");
     lists(tab, &[&other, &photo, &cafe, &crane]);
     tab.press("j");
     counts(tab, 3, 4);

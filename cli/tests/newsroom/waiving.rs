@@ -4,7 +4,8 @@ use std::fs;
 
 use serde_json::json;
 
-use super::common::FAR;
+use super::common::{FAR, eventually};
+use super::pages::Page;
 use super::{Newsroom, STORY, ids, noise};
 
 /// An anchor's disc there ends 2 km short of Belgium's region, which is less than a proof allows for her travel.
@@ -59,4 +60,61 @@ fn with_nothing_left_to_prove_an_item_and_a_file_still_arrive_and_count_as_expos
         assert_eq!([&told["ok"], &told["waived"]["never"]], [&json!(false), &json!(["BE"])]);
         room.run(&send).fails(1, "nothing was sent");
     }
+}
+
+#[test]
+fn her_page_takes_consent_for_one_item_at_a_time_and_neither_page_calls_it_proved_without_the_waiver() {
+    let room = Newsroom::at(BESIDE_BELGIUM, "");
+    room.run(&format!("settings --home ana --never BE,{FAR}")).ok();
+    let mut ana = Page::open(&mut room.network.command(&["app", "--home", "ana"]));
+    let (tab, is_ticked) = (&mut ana.tab, "document.getElementById('anyway').checked");
+    tab.click("#anyway");
+    assert_eq!(tab.eval(is_ticked), true);
+    tab.call("Page.reload", json!({}));
+    tab.until(&format!("document.getElementById('compose')?.checkVisibility() && !{is_ticked}"));
+    tab.click("#anyway");
+    tab.fill("#country", "NZ");
+    tab.until(&format!("!{is_ticked}"));
+
+    tab.fill("#story", STORY);
+    tab.fill("#message", "first");
+    tab.click("#anyway");
+    tab.click("#post");
+    tab.shows("#items .facts", "Waived: Belgium. The rest Proved");
+    assert_eq!(tab.eval(is_ticked), false);
+    for message in ["second", "third"] {
+        tab.fill("#message", message);
+        tab.click("#post");
+        tab.shows("#items", message);
+    }
+    tab.until("document.querySelectorAll('#items .anyway').length === 2");
+    tab.eval("window.asked = [], window.confirm = (words) => asked.push(words)");
+    tab.double_click("#items .anyway", "document.querySelectorAll('#items .facts').length === 2");
+    assert_eq!(tab.eval("asked.map((words) => words.includes('without proof for Belgium?'))"), json!([true]));
+
+    let mut edna = Page::open(&mut room.network.command(&["desk", "app", "--home", "edna"]));
+    let desk = &mut edna.tab;
+    desk.until("document.querySelectorAll('#items .waived').length === 2");
+    desk.click("#items button");
+    desk.shows("#message", "third");
+    desk.shows("#facts", "Waived: Belgium. The rest Proved");
+    desk.shows("#before", "Waived: Belgium");
+    desk.shows("#waiver", "without proof for Belgium");
+    assert!(!desk.text("body").contains("All content Proved") && !desk.text("body").contains("second"));
+    assert!(room.run("desk list --home edna third").ok().contains("WAIVED, and so not proved: BE"));
+    desk.fill("#reply", "Leave");
+    crate::desk_page::send(desk);
+
+    tab.click("#ask");
+    tab.shows("#ask-offer", "Belgium");
+    assert_eq!(tab.text("#replies, #no-replies"), "No replies yet. Only you can open a reply to your item.");
+    eventually("the reply comes", || {
+        tab.click("#ask-anyway");
+        tab.until("!document.getElementById('ask-offer').hidden || replies.textContent !== ''");
+        tab.eval("replies.textContent.includes('Leave')").as_bool().unwrap().then_some(()).ok_or(())
+    });
+    tab.shows("#asked-anyway", "waived Belgium");
+    assert!(!tab.text("#items").contains("All content Proved"));
+    ana.assert_clean();
+    edna.assert_clean();
 }

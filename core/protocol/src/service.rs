@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use alibi_base::{Hash, codec, wire};
 use alibi_records::credential::Credential;
-use alibi_records::receipts::ItemTag;
+use alibi_records::receipts::{Day, ItemTag};
 use serde::{Deserialize, Serialize};
 
 use crate::mail::Shelf;
@@ -29,6 +29,8 @@ pub enum Request {
     /// Asks which bureaus the roster has, whether or not they are running. The reply's body lists each instance's name and place,
     /// and then has the signed list of [disowned](alibi_records::Disowned) anchors, if there are any.
     Bureaus,
+    /// Asks for the log's [word](alibi_records::word) on an item of hers. The reply's body is an `Option<SignedWord>`.
+    Word { item: ItemTag, first_day: Day },
 }
 
 /// A message's last attempt leaves within this time of its first.
@@ -138,7 +140,9 @@ impl Request {
         match self {
             Self::Message { body, .. } => body,
             Self::Stream { step: Step::Exchange(exchange), .. } => &exchange.bytes,
-            Self::Stream { .. } | Self::Masthead { .. } | Self::HandOver { .. } | Self::Bureaus => &[],
+            Self::Stream { .. } | Self::Masthead { .. } | Self::HandOver { .. } | Self::Bureaus | Self::Word { .. } => {
+                &[]
+            }
         }
     }
 }
@@ -247,7 +251,7 @@ impl ServiceList {
             Request::Stream { step: Step::Open { host, port }, .. } => {
                 has(host, true) || has(&format!("{}:{port}", host.trim_end_matches('.')), true)
             }
-            Request::Stream { .. } | Request::HandOver { .. } | Request::Bureaus => true,
+            Request::Stream { .. } | Request::HandOver { .. } | Request::Bureaus | Request::Word { .. } => true,
             // Any bureau could answer, but her item will follow.
             Request::Masthead { .. } => has(crate::mail::SERVICE, true),
         }

@@ -132,6 +132,31 @@ impl Word {
         self.attempts.content().under(&self.waived)
     }
 
+    /// Whether no later word would better it.
+    pub fn is_final(&self) -> bool {
+        /// A sender who was cut off brings her last receipts when she next connects. They are looked for during so many days.
+        const OPEN_DAYS: u16 = 30;
+        let is_old = self.given_on.0.saturating_sub(self.last_day.0) > OPEN_DAYS;
+        self.attempts.is_counted() || is_old && !self.attempts.awaits_a_bureau()
+    }
+
+    /// Whether it shows anything that `other` does not. A later word may show less, after a prune, a loss or a revocation.
+    pub fn shows_more_than(&self, other: &Self) -> bool {
+        let shown = |word: &Self| {
+            let Attempts { sessions, unclosed, proved, unproved, is_exposed, doubt, .. } = word.attempts;
+            [
+                sessions,
+                sessions - unclosed,
+                proved + unproved,
+                unproved,
+                is_exposed.into(),
+                doubt.is_none().into(),
+                word.sender_name.is_some().into(),
+            ]
+        };
+        std::iter::zip(shown(self), shown(other)).any(|(own, other)| own > other)
+    }
+
     pub fn grounds(&self) -> Grounds {
         Grounds { anchors: self.rests_on.clone(), last_day: self.last_day, speed: self.speed() }
     }

@@ -30,6 +30,11 @@ pub fn seal(recipients: &[PublicKey], bytes: &[u8]) -> io::Result<Vec<u8>> {
     sealing.finish()
 }
 
+/// For her own short files. It fails for any that is damaged.
+pub fn open(identity: &Identity, sealed: &[u8]) -> io::Result<Vec<u8>> {
+    age::decrypt(&secret(identity), sealed).map_err(io::Error::other)
+}
+
 /// Opens what is sealed to this key.
 pub fn secret(identity: &Identity) -> impl age::Identity + use<> {
     let secret = bech32::encode_upper::<Bech32>(SECRET, &identity.x25519()).expect("a key is short");

@@ -41,6 +41,11 @@ pub async fn bureaus(directory: Follower) -> Reply {
     Reply::Body(wire::write(&(Vec::<(_, alibi_proof::Disc)>::from_iter(placed), disowned)))
 }
 
+pub async fn word(backend: Arc<Backend>, client: PublicKey, item: ItemTag, first_day: Day) -> Reply {
+    let word = backend.inquiries.word(client, item, first_day).await;
+    word.map_or(Reply::Failed(Failure::NoReply), |word| Reply::Body(wire::write(&word)))
+}
+
 /// `None` if she must ask again.
 pub async fn findings(
     backend: &Backend,

@@ -58,7 +58,7 @@ impl Services {
                     _ => Err(Failure::NoReply),
                 }
             }
-            Request::Masthead { .. } | Request::Bureaus => Err(Failure::Malformed),
+            Request::Masthead { .. } | Request::Bureaus | Request::Word { .. } => Err(Failure::Malformed),
         };
         reply.unwrap_or_else(Reply::Failed)
     }

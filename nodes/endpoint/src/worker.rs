@@ -332,6 +332,10 @@ impl Worker {
             let told = crate::newsroom::bureaus(self.backend.directory.clone());
             return self.errands.start(async move { Done::Reply(asker, told.await) });
         }
+        if let Request::Word { item, first_day } = request {
+            let told = crate::newsroom::word(self.backend.clone(), client, item, first_day);
+            return self.errands.start(async move { Done::Reply(asker, told.await) });
+        }
         if let Request::Masthead { story, nonce } = request {
             let told = masthead(self.backend.directory.clone(), GetMasthead { reporter: client, story, nonce });
             return self.errands.start(async move { Done::Reply(asker, told.await) });

@@ -153,7 +153,9 @@ impl Server {
         let named = witnesses.clone();
         serve_through(true, &node, &log, move |log, _, _, days: Losses| log.losses(named.clone(), days));
         let census = Census::new(node.clone(), home.clone(), directory.clone(), witnesses.clone());
-        serve_readers(&node, &log, move |log, reader, role, call: Vouch| census.clone().vouch(log, reader, role, call));
+        serve_through(true, &node, &log, move |log, reader, role, call: Vouch| {
+            census.clone().vouch(log, reader, role, call)
+        });
         let [gate, inquirer] =
             [(); 2].map(|()| Gate { own: key, directory: directory.clone(), admits_counters: false });
         node.inquire_about_strangers(move |key| inquirer.clone().inquire(key));

@@ -25,7 +25,7 @@ use super::asking::{CLOSE_PATIENCE, Counter, READ_PATIENCE, Spent, has_no_inbox,
 use super::entry::TURN_POLL;
 use super::mailbox::open;
 use super::proved::Unbrought;
-use super::{Fetched, Host, Interrupted, Mailbox, pause, roster, unless_stopped};
+use super::{Fetched, Host, Interrupted, Mailbox, Record, pause, roster, unless_stopped};
 use crate::transfer::{Line, Tally};
 use alibi_client::{Bureaus, Consent, Profile, Refusal, Settings};
 
@@ -246,7 +246,12 @@ impl Mailbox<'_> {
         let is_expected = collected.expected.contains(&name) || collected.expected.iter().all(has_left);
         let anyway = if is_expected { profile.anyway } else { Consent::None };
         let line = unless_stopped(host, host.connect(self.reporter, Profile { anyway, ..profile.clone() })).await?;
+        let terms = Profile { anyway, ..profile.clone() };
         let outcome = self.fetch_all(&line, profile, errand, collected, host).await;
+        if outcome.is_ok() && is_expected {
+            let certify = async { Record::of(self.reporter).certify(&line, &terms).await };
+            unless_stopped(host, certify).await.ok();
+        }
         line.client().hush();
         // She may end the program while it waits for the log.
         if is_spent(&line, stop_after) {

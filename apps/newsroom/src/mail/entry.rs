@@ -22,7 +22,7 @@ use alibi_proof::{Policy, Speed, Waiver};
 use alibi_protocol::mail::{ItemId, Kind, Label, Shelf, ShelfKey};
 use alibi_protocol::upload::{Manifest, UploadId, measure};
 use alibi_records::Disowned;
-use alibi_records::item::{Origin, Past};
+use alibi_records::item::{Origin, Past, Statement};
 use alibi_records::receipts::{Attempts, Content, Day, ItemTag};
 use alibi_records::word::{Fall, Grounds};
 use anyhow::Context;
@@ -257,6 +257,11 @@ impl Item {
         !self.sealed_to.is_empty() || self.stored_as.is_some() || self.past() != Past::Nothing
     }
 
+    /// Its statement as it is now. That in her own cover has the tag that it was `posted` with.
+    pub(super) fn statement(&self, posted: Statement, reporter: &Reporter) -> Statement {
+        self.origin.iter().fold(posted, |posted, origin| posted.with_origin(&reporter.identity, origin.clone()))
+    }
+
     pub(super) fn label(&self) -> Label {
         Label { kind: Kind::Item, id: self.id, shelf: Shelf::of_story(&self.story) }
     }
@@ -438,10 +443,7 @@ impl Entry {
             return Ok(());
         }
         let (mut contents, masthead) = (contents(&self.folder, reporter)?, editors.keyring.masthead.clone());
-        // Her own cover has the tag that it was posted with.
-        if let Some(origin) = self.item.origin.clone() {
-            contents.statement = contents.statement.with_origin(&reporter.identity, origin);
-        }
+        contents.statement = self.item.statement(contents.statement, reporter);
         let heading =
             Heading::Item(ItemHeading { masthead, mailbox, fetched: self.item.fetched_label(reporter).shelf });
         let spares = editors.holders.spares.iter().map(|spare| spare.key);

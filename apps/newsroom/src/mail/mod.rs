@@ -9,6 +9,7 @@ mod keeping;
 mod mailbox;
 mod outbox;
 mod proved;
+mod record;
 mod room;
 mod roster;
 mod round;
@@ -31,6 +32,7 @@ pub(crate) use joining::forbid_also;
 pub use keeping::Keeping;
 pub use mailbox::{Mailbox, Reply};
 pub use outbox::{Listing, Outbox};
+pub use record::{Record, Recorded, Slip};
 pub use roster::ask as ask_for_roster;
 pub use sending::{Sent, Stuck};
 

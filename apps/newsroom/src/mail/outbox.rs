@@ -21,8 +21,8 @@ use super::keeping::{Opens, Stored};
 use super::round::Round;
 use super::sending::Attempt;
 use super::{
-    Facts, Fetched, Host, Interrupted, Item, Keeping, Mailbox, News, State, Stuck, Support, pause, roster, set_mark,
-    unless_stopped,
+    Facts, Fetched, Host, Interrupted, Item, Keeping, Mailbox, News, Record, State, Stuck, Support, pause, roster,
+    set_mark, unless_stopped,
 };
 use crate::disownings;
 use crate::transfer::Line;
@@ -134,16 +134,22 @@ impl<'a> Outbox<'a> {
         entry::own_parcel(&folder, self.reporter)
     }
 
-    /// Destroys her copy of the item whose id starts so, or her note of it if an editor has it. A bureau keeps what it has.
+    /// Destroys her copy of the item whose id starts so, or her note and her record of it if an editor has it. A bureau keeps what it has.
     ///
     /// This and the next two block until any program that is sending the item has let go of it.
     pub fn remove(&self, typed: &str) -> anyhow::Result<ItemId> {
-        let fetched = Fetched::of(self.reporter);
-        let id = ItemId::pick(typed, BTreeSet::from_iter([self.ids()?, fetched.ids()?].concat()), "in the outbox")?;
+        let (fetched, record) = (Fetched::of(self.reporter), Record::of(self.reporter));
+        let recorded = record.slips()?.iter().map(|slip| slip.id).collect();
+        let id = ItemId::pick(
+            typed,
+            BTreeSet::from_iter([self.ids()?, fetched.ids()?, recorded].concat()),
+            "in the outbox",
+        )?;
         let folder = self.folder.join(id.to_string());
         if let Some(_lock) = entry::seize(&folder)? {
             discard(&folder)?;
         }
+        record.forget(id)?;
         fetched.forget(id).map(|()| id)
     }
 
@@ -374,9 +380,14 @@ impl<'a> Outbox<'a> {
         items: &[Item],
         host: &impl Host,
     ) -> anyhow::Result<Standing> {
-        let stop_after = profile.stop_after;
+        let (stop_after, terms) = (profile.stop_after, profile.clone());
         let ask = |line: Line| async move {
-            let standing = self.standing(&line, items).await;
+            let (standing, record) = (self.standing(&line, items).await, Record::of(self.reporter));
+            if let Ok(Standing { fetched, .. }) = &standing {
+                let mut fetched = items.iter().filter(|item| fetched.contains(&item.id));
+                fetched.try_for_each(|item| record.note(item, &self.folder.join(item.id.to_string())))?;
+                record.certify(&line, &terms).await.ok();
+            }
             // She may end the program while it waits for the log.
             if is_spent(&line, stop_after) {
                 self.stop_asking()?;
@@ -425,7 +436,11 @@ impl<'a> Outbox<'a> {
                     })?
                 }
                 _ => entry.change(|item| {
-                    item.state = State::Waiting { trouble: None };
+                    let why = match news {
+                        News::Lost => "its bureau no longer has it, so it goes again",
+                        _ => "no present editor of its story can open it, so it goes again",
+                    };
+                    item.state = State::Waiting { trouble: Some(why.into()) };
                     item.begun_at.take_if(|_| standing.has_no_inbox);
                 })?,
             }

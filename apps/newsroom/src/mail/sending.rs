@@ -17,7 +17,7 @@ use self::shunning::Shunned;
 use super::asking::{CLOSE_PATIENCE, Editors, Spent, is_spent, masthead};
 use super::entry::Entry;
 use super::keeping::Stored;
-use super::{Facts, Host, Interrupted, Mailbox, News, State, Support, roster, unless_stopped};
+use super::{Facts, Host, Interrupted, Mailbox, News, Record, State, Support, roster, unless_stopped};
 use crate::transfer::upload::{Guard, Progress, Upload, earlier_day, is_too_early, waiver_after};
 use crate::transfer::{Account, Earlier, Line, Tally};
 use alibi_client::{Bureaus, Profile, Refusal, Reporter, Unfinished};
@@ -93,6 +93,7 @@ impl<H: Host> Attempt<'_, H> {
     /// If all the bureaus that she chose for it have left the network, it goes to those that she has saved since.
     /// If its policy cannot be proved and she has consented, it gets a tag that waives more, until it can connect.
     pub async fn connect(&mut self) -> anyhow::Result<(Line, Profile)> {
+        Record::of(self.reporter).outdate(self.entry.item())?;
         let connected = loop {
             let connected = match self.connect_as_chosen().await {
                 Err(why) if roster::may_have_left(&why) => self.connect_elsewhere(why).await,

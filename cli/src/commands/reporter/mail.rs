@@ -63,7 +63,7 @@ pub struct Tend {
     /// Keep going until editors have every item
     #[arg(long)]
     watch: bool,
-    /// Destroy your copy of this item, and send nothing; a bureau keeps what it has
+    /// Destroy your copy and your record of this item, and send nothing; a bureau keeps what it has
     #[arg(long, value_name = "ITEM", conflicts_with_all = ["watch", "bureau", "resume", "anyway"])]
     remove: Option<String>,
     /// Have every item go to this bureau instead; or several between commas, or `any`
@@ -256,7 +256,7 @@ fn tell_fallen(reporter: &Reporter, unjudged: Option<anyhow::Error>, json: &Json
     for Fallen { id, posted_ms, is_certain } in fallen {
         let which = format!("{id:.8}, which you sent at {}", time_in_words(posted_ms));
         eprintln!(
-            "{} `alibi outbox --remove {id:.8}` ends this notice, and destroys any copy that you keep.",
+            "{} `alibi outbox --remove {id:.8}` ends this notice, and destroys any copy or record that you keep.",
             fall_in_words(&which, is_certain)
         );
     }
@@ -283,7 +283,7 @@ fn show(reply: &Reply, is_new: bool, folder: Option<PathBuf>) {
     }
 }
 
-fn in_json(item: &Item, disowned: Option<&Disowned>) -> serde_json::Value {
+pub fn in_json(item: &Item, disowned: Option<&Disowned>) -> serde_json::Value {
     let Item { id, story, posted_ms, files, files_bytes, is_unasked, .. } = item;
     let state = item.state_to_show(disowned);
     json!({
@@ -294,7 +294,9 @@ fn in_json(item: &Item, disowned: Option<&Disowned>) -> serde_json::Value {
 
 fn in_words(item: &Item, disowned: Option<&Disowned>) -> String {
     let state = match &item.state_to_show(disowned) {
-        State::Waiting { trouble: None } => "waiting".to_owned(),
+        State::Waiting { trouble: None } => {
+            "waiting: it goes with `alibi outbox`, or while `alibi app` runs".to_owned()
+        }
         State::Waiting { trouble: Some(why) } if item.would_waive().is_some() => {
             format!("waiting: {why}. For this item, that is `alibi outbox --anyway {:.8}`", item.id)
         }
@@ -311,7 +313,7 @@ fn in_words(item: &Item, disowned: Option<&Disowned>) -> String {
     format!("{}  {time}  {:?}  {files}\n  {}{waived}", item.id, item.story, plain(&state))
 }
 
-fn facts_in_words(facts: &Facts) -> String {
+pub fn facts_in_words(facts: &Facts) -> String {
     let content = match facts.content {
         Content::Proved => "all of its content went",
         Content::Waived => "EXCEPT for what was waived, all of its content went",

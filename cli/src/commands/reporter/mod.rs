@@ -13,6 +13,7 @@ mod proxy;
 mod running;
 mod send;
 mod send_file;
+mod sent;
 mod setup;
 mod way_in;
 
@@ -31,6 +32,14 @@ pub enum Command {
     App(app::App),
     /// Join a network with an invitation
     Join(setup::Join),
+    /// Send a message and files to a story's editors, sealed; exits 0 only if all was Proved and saved
+    Post(mail::Post),
+    /// Send the items that wait, and list those that no editor has yet
+    Outbox(mail::Tend),
+    /// Fetch and print your editors' replies
+    Replies(mail::Replies),
+    /// List your record of the items that editors have, write out their certificates, or keep no record
+    Sent(sent::Sent),
     /// Give your town, as a hint for choosing relays, or show it
     Position(setup::Position),
     /// Measure afresh from where you are; never required
@@ -39,22 +48,16 @@ pub enum Command {
     Settings(setup::Defaults),
     /// Lock your key, outbox and replies with a passphrase, or change it
     Lock(lock::Lock),
-    /// Seal a message and files for a story's editors, and wait until a bureau has them; exits 0 only if all was Proved and saved
-    Post(mail::Post),
-    /// Send the items that wait, and list those that no editor has yet
-    Outbox(mail::Tend),
-    /// Fetch and print your editors' replies
-    Replies(mail::Replies),
-    /// Send a message; exits 0 only if it was delivered, Proved and saved
-    Send(send::Send),
-    /// Send files, a folder or a pipe, or resume that; exits 0 only if all of it was delivered, Proved and saved
-    SendFile(send_file::SendFile),
-    /// Run a SOCKS5 and HTTP proxy to the bureau's services, for curl, git, ssh or a browser
-    Proxy(proxy::Proxy),
     /// Check whether you can send, and say what would work if not
     Doctor(doctor::Doctor),
     /// Ask the network which bureaus you could prove from a place; exits 0 if there is one
     Forecast(forecast::Forecast),
+    /// Give a message to a bureau's service, unsealed: no editor's desk shows it. Exits 0 only if it was Proved and saved
+    Send(send::Send),
+    /// Give files, a folder or a pipe to a bureau's inbox, unsealed: no editor's desk shows them. Exits 0 only if all was Proved and saved
+    SendFile(send_file::SendFile),
+    /// Run a SOCKS5 and HTTP proxy to the bureau's services, for curl, git, ssh or a browser
+    Proxy(proxy::Proxy),
 }
 
 #[derive(clap::Args)]
@@ -170,6 +173,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Post(asked) => asked.json.around(|| block_on(mail::post(&asked))),
         Command::Outbox(asked) => asked.json.around(|| block_on(mail::outbox(&asked))),
         Command::Replies(asked) => asked.json.around(|| block_on(mail::replies(&asked))),
+        Command::Sent(asked) => asked.json.around(|| sent::run(&asked)),
         Command::Send(asked) => send::run(&asked),
         Command::SendFile(asked) => asked.json.around(|| block_on(send_file::run(&asked))),
         Command::Proxy(asked) => block_on(proxy::run(asked)),

@@ -84,10 +84,14 @@ impl Census {
         Ok(latest.insert(self.examine(from).await?.into()).clone())
     }
 
-    async fn examine(&self, from: Day) -> anyhow::Result<Check> {
-        let (begun, home) = (Instant::now(), self.home.clone());
+    pub(super) async fn shards(&self) -> anyhow::Result<Shards> {
+        let home = self.home.clone();
         let network = spawn_blocking(move || Network::of(&home)).await??;
-        let shards = Shards::for_node(&self.node, network, &self.witnesses, &self.directory).await?;
+        Shards::for_node(&self.node, network, &self.witnesses, &self.directory).await
+    }
+
+    async fn examine(&self, from: Day) -> anyhow::Result<Check> {
+        let (begun, shards) = (Instant::now(), self.shards().await?);
         let pinned = shards.pin().await?;
         let (losses, silent) = shards.losses(Losses { from: Some(from), to: None }).await?;
         let lacks_until = losses.into_iter().map(|(_, loss)| loss).chain(shards.forgotten()).map(|loss| loss.to).max();

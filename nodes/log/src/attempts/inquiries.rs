@@ -5,14 +5,17 @@ use std::time::Duration;
 
 use alibi_base::PublicKey;
 use alibi_records::receipts::{Attempts, Day, ItemTag, SessionId};
-use alibi_records::word::Grounds;
+use alibi_records::word::{Grounds, SignedWord};
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
-use super::Census;
+use super::{Census, Vouch};
 
 /// So many of her files get their verdicts side by side, which is all that an outbox sends at once. They share one check.
 const MOST_QUESTIONS: usize = 80;
+/// A bureau that is down holds up the log's answer for 5 s.
+const WORD_PATIENCE: Duration = Duration::from_secs(8);
 
 /// An endpoint's way to the log's word on its clients' items.
 pub struct Inquiries {
@@ -53,6 +56,13 @@ impl Inquiries {
         let mut trace = self.census.take(client, item, first_day, Duration::ZERO).await?;
         running.into_iter().for_each(|session| trace.leave_out(session));
         Some((trace.total(), trace.grounds()))
+    }
+
+    /// The word that her editors get, if the log has any record of the item. `None` if she must ask again.
+    pub async fn word(&self, client: PublicKey, item: ItemTag, first_day: Day) -> Option<Option<SignedWord>> {
+        let _place = self.askers.admit(client, item)?;
+        let call = Vouch { client, item, first_day, age: Duration::ZERO, sessions_seen: 0 };
+        timeout(WORD_PATIENCE, async { self.census.shards().await?.vouch(call).await }).await.ok()?.ok()
     }
 }
 

@@ -21,7 +21,7 @@ use crate::reading::{Reading, narrow};
 /// The next shard is asked too after this long.
 const STAGGER: Duration = Duration::from_secs(3);
 
-/// From a reader to any replica of any shard, which asks the others. The reply is `None` if the log has no record of
+/// From a reader, or an endpoint for its client, to any replica of any shard, which asks the others. The reply is `None` if the log has no record of
 /// the item.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Vouch {
@@ -49,6 +49,8 @@ impl Census {
         call: Vouch,
     ) -> Reply<Option<SignedWord>> {
         let Vouch { client, item, first_day, age, sessions_seen } = call;
+        let (reader, role) =
+            if matches!(role, Role::Endpoint { .. }) { (client, Role::Client) } else { (reader, role) };
         let Ok(scope) = narrow(Filter { clients: Some([client].into()), ..Filter::default() }, reader, &role) else {
             return Ok(Err(Refusal::NotYours));
         };

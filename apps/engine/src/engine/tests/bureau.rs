@@ -145,7 +145,7 @@ impl Bureau {
             }
             Request::Stream { id, .. } if self.streams.contains(&id) => Reply::Done,
             Request::Stream { .. } => Reply::Failed(Failure::StreamGone),
-            Request::Masthead { .. } | Request::HandOver { .. } | Request::Bureaus => {
+            Request::Masthead { .. } | Request::HandOver { .. } | Request::Bureaus | Request::Word { .. } => {
                 Reply::Failed(Failure::NoDirectory)
             }
         })
