@@ -131,7 +131,8 @@ function drawActions(row) {
   Object.assign(part("unread-it"), { textContent: row.is_read ? "Mark unread" : "Mark read", onclick: () => mark(row, row.is_read ? "unread" : "read") });
   Object.assign(part("done"), {
     hidden: !row.is_unanswered && !row.is_done,
-    textContent: row.is_done ? "Needs an answer" : "Done, needs no answer",
+    textContent: row.is_done ? "Not done" : "Done",
+    title: "An item that is done needs no answer",
     onclick: () => mark(row, row.is_done ? "not_done" : "done"),
   });
   part("remove").onclick = () => attempt(() => remove(row));

@@ -218,7 +218,7 @@ fn a_desk_says_what_it_cannot_know_or_has_been_changed_on_its_disk_and_loses_no_
     }
     open(page, 0);
     page.shows("#altered", "its list of files has been changed");
-    assert!(!page.text("#item").contains("sank"));
+    assert!(!page.text("#letter").contains("sank"));
 
     fs::remove_dir_all(&one).unwrap();
     page.eval("document.querySelector('#items [aria-current=true]')?.click()");

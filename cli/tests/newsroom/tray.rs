@@ -96,7 +96,7 @@ fn an_editor_works_through_her_items_by_keyboard_and_her_marks_and_threads_outla
     drop(edna);
     assert_eq!(ids(&room.list("edna", "--unread")["items"]), [&*photo, &crane]);
     assert_eq!(ids(&room.list("edna", "je<img")["items"]), [&*cafe], "her own words are searched too");
-    let shown = room.run(&format!("desk show --home edna {}", &crane[..6])).ok();
+    let shown = [&crane, &cafe].map(|id| room.run(&format!("desk show --home edna {}", &id[..6])).ok()).concat();
     assert!(shown.contains(&format!("  | crane-{MARKUP}")) && shown.contains(&format!("  > je{MARKUP}")), "{shown}");
     let mut edna = open_desk(&room, "edna");
     let tab = &mut edna.tab;

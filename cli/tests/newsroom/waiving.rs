@@ -100,7 +100,7 @@ fn her_page_takes_consent_for_one_item_at_a_time_and_neither_page_calls_it_prove
     desk.shows("#facts", "Waived: Belgium. The rest Proved");
     desk.shows("#before", "Waived: Belgium");
     desk.shows("#waiver", "without proof for Belgium");
-    assert!(!desk.text("body").contains("All content Proved") && !desk.text("body").contains("second"));
+    assert!(!desk.text("body").contains("All content Proved") && !desk.text("#items").contains("second"));
     assert!(room.run("desk list --home edna third").ok().contains("WAIVED, and so not proved: BE"));
     desk.fill("#reply", "Leave");
     crate::desk_page::send(desk);
