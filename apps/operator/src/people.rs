@@ -138,6 +138,10 @@ impl Session {
         .await
     }
 
+    pub async fn releases(&self) -> std::collections::BTreeMap<PublicKey, alibi_base::version::Release> {
+        self.directory.releases(&self.node).await
+    }
+
     /// Every node that has registered, with its entry if it is listed.
     pub async fn relays(&self) -> anyhow::Result<Vec<(PublicKey, Standing, Option<Entry>)>> {
         let (mut view, standings) = (self.view().await?, self.directory.standings().await?);

@@ -344,9 +344,12 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
             }
         }
         Action::Relays => {
-            for (key, standing, entry) in session(folder)?.relays().await? {
+            let session = session(folder)?;
+            let (relays, releases) = tokio::join!(session.relays(), session.releases());
+            for (key, standing, entry) in relays? {
+                let release = releases.get(&key).copied().unwrap_or_default();
                 let details = entry.map(|entry| format!(", at {}, operator {:?}", entry.address, entry.operator));
-                println!("{key:?}  {standing}{}", details.unwrap_or_default());
+                println!("{key:?}  {standing}, release {release}{}", details.unwrap_or_default());
             }
         }
         Action::Ban { key, unseen } => println!("Banned {}", session(folder)?.ban(&key, unseen).await?),

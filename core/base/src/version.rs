@@ -11,6 +11,26 @@ pub const CELLS: u8 = 3;
 /// The version of what a client and its endpoint say inside a circuit. Relays never see it.
 pub const MESSAGES: u8 = 5;
 
+/// What a node says that it runs, for the operator to read. Nothing acts on it. Zeros mean that it has not said.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release([u16; 3]);
+
+impl Release {
+    pub fn own() -> Self {
+        let parts = [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR"), env!("CARGO_PKG_VERSION_PATCH")];
+        Self(parts.map(|part| part.parse().expect("a release's numbers are small")))
+    }
+}
+
+impl std::fmt::Display for Release {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.0 {
+            [0, 0, 0] => f.write_str("unknown"),
+            [major, minor, patch] => write!(f, "{major}.{minor}.{patch}"),
+        }
+    }
+}
+
 /// What a node tells a caller about itself, when their versions differ. No release may change its encoding.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]

@@ -8,7 +8,7 @@ mod stored;
 use std::net::{Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
-use alibi_base::version::{CELLS, Mismatch};
+use alibi_base::version::{CELLS, Mismatch, Release};
 use alibi_base::{Identity, PublicKey, Signature, Stamp, codec};
 use alibi_proof::Point;
 use rand::rngs::StdRng;
@@ -82,6 +82,7 @@ pub struct Registration {
     signature: Signature,
     /// Whether this run of the node checks its own place. Bare padding reads as false.
     pub checks_place: bool,
+    pub release: Release,
 }
 
 impl Registration {
@@ -91,7 +92,7 @@ impl Registration {
 
     fn signed(identity: &Identity, descriptor: Descriptor, ticket: Ticket, checks_place: bool) -> Self {
         let signature = identity.sign(Self::purpose(checks_place), &codec::encode(&(&descriptor, ticket)));
-        Self { key: identity.public(), descriptor, ticket, signature, checks_place }
+        Self { key: identity.public(), descriptor, ticket, signature, checks_place, release: Release::own() }
     }
 
     fn purpose(checks_place: bool) -> &'static str {

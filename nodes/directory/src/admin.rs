@@ -1,9 +1,11 @@
 //! Calls that people make: the operator's changes, and a reader's way to the log.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use alibi_base::version::Release;
 use alibi_base::{Hash, Identity, Peer, PublicKey};
 use alibi_records::registration::Standing;
 use alibi_records::roster::Member;
@@ -11,10 +13,11 @@ use alibi_records::snapshot::SignedHead;
 use alibi_records::{Disowned, Network};
 use alibi_replica::Group;
 use alibi_rpc::Node;
+use futures_util::future::join_all;
 
 use crate::calls::{
     Confirm, Enter, Extract, FindReporters, GetDisowned, GetExtract, GetLedger, GetLogShards, GetOperators, GetPage,
-    GetSnapshot, GetStandings, GetSurveys, IsClosed, Merge, Resurvey,
+    GetReleases, GetSnapshot, GetStandings, GetSurveys, IsClosed, Merge, Resurvey,
 };
 use crate::node::signing::TakeKey;
 use crate::retention::Entry;
@@ -22,6 +25,8 @@ use crate::surveys::{Boot, Surveys};
 use crate::{Error, Ledger, Order};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
+/// For what a replica that is down may leave unsaid.
+const SHORT_WAIT: Duration = Duration::from_secs(2);
 
 /// The replicas of each log shard, for a client, an editor or the operator.
 pub async fn log_shards(node: &Node, network: &Network) -> Result<Vec<Vec<Peer>>, Error> {
@@ -129,6 +134,17 @@ impl Admin {
     /// The operators of all relays that have registered, listed or not.
     pub async fn operators(&self) -> Result<BTreeSet<PublicKey>, Error> {
         self.0.call_any(&GetOperators, TIMEOUT).await
+    }
+
+    /// The release that each node last named to any replica that answers.
+    pub async fn releases(&self, own: &Node) -> BTreeMap<PublicKey, Release> {
+        let ask = async |replica| own.call(replica, &GetReleases, SHORT_WAIT).await.ok()?.ok();
+        let answers = join_all(self.0.members().into_iter().map(ask)).await;
+        let mut heard = Vec::from_iter(answers.into_iter().flatten().flatten());
+        heard.sort_by_key(|heard| Reverse(heard.ago));
+        let mut releases = BTreeMap::new();
+        releases.extend(heard.into_iter().map(|heard| (heard.node, heard.release)));
+        releases
     }
 
     /// Every node that has registered, listed or not.

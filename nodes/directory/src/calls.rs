@@ -284,6 +284,18 @@ call!(FindReporters, "directory.find-reporters", Vec<Member>, 1 << 20);
 pub struct GetStandings;
 call!(GetStandings, "directory.standings-2", Vec<(PublicKey, Standing)>, 0);
 
+/// From the operator: the releases that nodes have named to this replica.
+#[derive(Serialize, Deserialize)]
+pub struct GetReleases;
+call!(GetReleases, "directory.releases", Vec<Heard>, 0);
+
+#[derive(Serialize, Deserialize)]
+pub struct Heard {
+    pub node: PublicKey,
+    pub release: alibi_base::version::Release,
+    pub ago: std::time::Duration,
+}
+
 /// From the operator: the operators of all registered relays, listed or not.
 #[derive(Serialize, Deserialize)]
 pub struct GetOperators;

@@ -14,7 +14,7 @@ use crate::View;
 use crate::surveys::{Dispatch, Place, Surveys};
 
 /// Anyone may register, so the table is bounded, and one machine cannot fill it.
-const MAX_VOLUNTEERS: usize = 200_000;
+pub(crate) const MAX_VOLUNTEERS: usize = 200_000;
 const MAX_VOLUNTEERS_AT_AN_ADDRESS: u32 = 64;
 /// A change must fit in one command, even if it also drops every volunteer.
 const MAX_NEW_VOLUNTEERS: usize = 40_000;

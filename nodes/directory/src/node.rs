@@ -28,8 +28,8 @@ use crate::bureaus::GetFormer;
 use crate::bureaus::keeper::Keeper;
 use crate::calls::{
     Confer, Conferred, Confirm, Feed, Follow, GetDeltas, GetLedger, GetLogShards, GetOperators, GetReleasedMarks,
-    GetSnapshot, GetStandings, GetSurveys, IsClosed, KeepReleasedMark, Progress, Redeem, Register, Remind, Report,
-    Resurvey, SetFull, WriteNothing,
+    GetReleases, GetSnapshot, GetStandings, GetSurveys, IsClosed, KeepReleasedMark, Progress, Redeem, Register, Remind,
+    Report, Resurvey, SetFull, WriteNothing,
 };
 use crate::checkup::Examine;
 use crate::desk::{AskInbox, GetKeyholders, GetMasthead, GetNewsroom, SetApart, spare_of};
@@ -90,7 +90,8 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         let bureaus = Keeper::new(&replica, witnesses, writer);
         bureaus.serve(&node);
         let group = Group::new(&node, &network.directory_peers());
-        let reminder = registry::start(own.registry, &signing_key, group.clone(), replica.clone())?;
+        let releases = registry::Releases::default();
+        let reminder = registry::start(own.registry, &signing_key, group.clone(), replica.clone(), releases.clone())?;
         let (network, (reads, allowances)) = (Arc::new(network), Default::default());
         let server = Server {
             node: node.clone(),
@@ -101,6 +102,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             reads,
             bureaus: bureaus.clone(),
             reminder,
+            releases,
             keys: NodeKeys::new(&identity, &mut rand::rng()),
             allowances,
             signer: Signer::of(home)?.into(),
@@ -163,6 +165,7 @@ struct Server {
     reads: Arc<Reads>,
     bureaus: Arc<Keeper>,
     reminder: Reminder,
+    releases: registry::Releases,
     /// Anchors seal their dispatches for these.
     keys: NodeKeys,
     allowances: Arc<parking_lot::Mutex<Allowances>>,
@@ -392,6 +395,11 @@ impl Server {
         self.serve(Callers::Operator, |server, _, call: Examine| call.pass_on(server.node));
         self.serve(Callers::Operator, |server, _, GetOperators| async move {
             server.replica.read_witnessed(|state| state.listing.operators()).await
+        });
+        self.serve(Callers::Operator, |server, _, GetReleases| async move {
+            server.replica.local(|state| {
+                state.listing.standings(&state.view.roster).filter_map(|(node, _)| server.releases.of(node)).collect()
+            })
         });
         self.serve(Callers::Operator, |server, _, GetStandings| async move {
             server.replica.read_witnessed(|state| state.listing.standings(&state.view.roster).collect()).await

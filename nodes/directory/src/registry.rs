@@ -6,6 +6,7 @@
 //! A replica answers only while it is [in touch](touch) with a majority and the witnesses, and gives no standing that
 //! they have not confirmed.
 
+mod releases;
 mod touch;
 
 use std::collections::HashMap;
@@ -27,6 +28,7 @@ use aws_lc_rs::{constant_time, hmac};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+pub use self::releases::Releases;
 use self::touch::Touch;
 use crate::calls::Register;
 use crate::listing::Application;
@@ -90,6 +92,7 @@ struct Registry {
     waiting: mpsc::Sender<Waiting>,
     /// For those that state an IPv6 address.
     unchecked: std::sync::mpsc::SyncSender<Waiting>,
+    releases: Releases,
 }
 
 /// Asks nodes to register again.
@@ -145,6 +148,7 @@ pub fn start(
     signing_key: &Identity,
     group: Group,
     replica: Replica<State>,
+    releases: Releases,
 ) -> io::Result<Reminder> {
     let socket = Arc::new(Socket::bind(address)?);
     let sealer = Sealer(hmac::Key::new(hmac::HMAC_SHA256, &Hash::of("alibi ticket key", &signing_key.seed()).0));
@@ -158,7 +162,7 @@ pub fn start(
     let is_listed =
         move |it: &Application| listing.local(|state| state.listing.has_second_address(it)).unwrap_or(false);
     let unchecked = second_address::start(is_listed, move |it| drop(checked.try_send(it)))?;
-    let registry = Registry { scope: Scope::of(address.ip()), sealer, replica, waiting, unchecked };
+    let registry = Registry { scope: Scope::of(address.ip()), sealer, replica, waiting, unchecked, releases };
     std::thread::Builder::new().name("registry".into()).spawn(move || {
         let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
         let (run, started_ns) = (rand::random(), clock::raw_ns());
@@ -237,6 +241,7 @@ impl Registry {
         }
         let place = self.waiting.try_reserve().ok()?;
         let waiting = registration.is_signed().then_some(Waiting { from, local, nonce, application })?;
+        self.releases.note(registration.key, registration.release);
         match second_address::stated(&waiting.application) {
             Some(_) if !is_anchor => drop(self.unchecked.try_send(waiting)),
             _ => place.send(waiting),
