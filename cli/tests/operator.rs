@@ -40,9 +40,11 @@ fn people_are_invited_once_and_revoked_and_relays_are_banned() {
     network.run(&["admin", "revoke", "nobody"]).fails(2, "nobody is called");
     network.run(&["status", "--home", "elsewhere"]).fails(2, "the one that `alibi init` made");
 
-    let relays = network.run(&["admin", "relays"]).ok();
     let release = format!(", release {},", env!("CARGO_PKG_VERSION").split('-').next().unwrap());
-    assert!(relays.lines().all(|line| line.contains(&release)), "{relays}");
+    let relays = common::eventually("each node's release", || match network.run(&["admin", "relays"]).ok() {
+        relays if relays.lines().all(|line| line.contains(&release)) => Ok(relays),
+        relays => Err(relays),
+    });
     let key = relays.lines().find(|line| line.contains("volunteer")).unwrap().split(' ').next().unwrap();
     network.run(&["admin", "ban", key]).ok();
     assert!(network.await_status("1 banned").contains("5 volunteer relays"));
