@@ -1,5 +1,8 @@
 //! The socket under a QUIC endpoint.
 
+#[cfg(not(target_os = "linux"))]
+mod plain;
+
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
 use std::pin::Pin;
@@ -7,7 +10,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use quinn::udp::{RecvMeta, Transmit};
-use quinn::{AsyncUdpSocket, Runtime, TokioRuntime, UdpPoller};
+use quinn::{AsyncUdpSocket, UdpPoller};
 
 use crate::seam::{Attachment, Frame, Kind, Seam};
 use crate::{clock, udp};
@@ -18,7 +21,10 @@ const TRAIN_PACKETS: usize = 10;
 
 /// A socket for `quinn::Endpoint::new_with_abstract_socket`. Call it inside a tokio runtime.
 pub fn bind(address: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
-    let socket = TokioRuntime.wrap_udp_socket(udp::open(address, false)?)?;
+    let socket = cfg_select! {
+        target_os = "linux" => quinn::Runtime::wrap_udp_socket(&quinn::TokioRuntime, udp::open(address, false)?)?,
+        _ => plain::wrap(udp::open(address, false)?)?,
+    };
     Ok(match Seam::current() {
         Some(seam) => Arc::new(BehindSeam { seam: seam.attach(socket.local_addr()?), socket }),
         None if udp::may_be_behind_nat(socket.local_addr()?) => Arc::new(WithoutTrains(socket)),

@@ -7,9 +7,9 @@
 //!
 //! An idle stream has no exchange in flight. When the far half has news, it rings a *bell*, which carries no payload.
 //! The size of pieces, pacing, retries and verdicts are left to the [`Carrier`].
-#![cfg_attr(not(unix), allow(dead_code, reason = "only an endpoint has the far half"))]
+#![cfg_attr(not(target_os = "linux"), allow(dead_code, reason = "only an endpoint has the far half"))]
 
-#[cfg(unix)]
+#[cfg(target_os = "linux")]
 mod far;
 #[cfg(feature = "fuzzing")]
 pub mod fuzz;
@@ -20,7 +20,7 @@ mod queue;
 mod reassembly;
 
 pub use alibi_protocol::streams::{ENVELOPE_BYTES, EXPIRY, PIECE_BYTES};
-#[cfg(unix)]
+#[cfg(target_os = "linux")]
 pub use far::{Bell, Streams};
 pub use near::{Amend, Carrier, Program, Proof, Stream, StreamError};
 pub use owner::{FarEnd, Guests, Stranger};

@@ -76,9 +76,17 @@ fn replace_key(home: &Home, bytes: &[u8]) -> io::Result<()> {
     let old = File::options().write(true).open(&path)?;
     let mut draft = system::open_private(File::options().write(true).create(true).truncate(true), &draft_path)?;
     draft.write_all(bytes).and_then(|()| draft.sync_all())?;
-    system::rename(draft_path, &path)?;
+    let mut old = Some(old);
+    match fs::rename(&draft_path, &path) {
+        // Windows can replace an open file only on NTFS. Elsewhere the old key is freed without being wiped.
+        Err(_) if cfg!(windows) => {
+            old = None;
+            system::rename(draft_path, &path)?
+        }
+        renamed => renamed?,
+    }
     system::sync(files::folder_of(&path))?;
-    wipe(&old)
+    old.iter().try_for_each(wipe)
 }
 
 /// A file that still has a name is part of a backup, and is left as it is.

@@ -14,10 +14,11 @@ use windows_sys::Win32::Foundation::{
     ERROR_ACCESS_DENIED, ERROR_ALREADY_EXISTS, ERROR_CRC, ERROR_DATA_CHECKSUM_ERROR, ERROR_INVALID_FUNCTION,
     ERROR_LOCK_VIOLATION, ERROR_NOT_SUPPORTED, ERROR_SHARING_VIOLATION,
 };
-use windows_sys::Win32::Security::Authorization::{SE_FILE_OBJECT, SetSecurityInfo};
 use windows_sys::Win32::Security::{
     ACL, ACL_REVISION, AddAccessAllowedAceEx, CONTAINER_INHERIT_ACE, DACL_SECURITY_INFORMATION, GetTokenInformation,
-    InitializeAcl, OBJECT_INHERIT_ACE, PROTECTED_DACL_SECURITY_INFORMATION, TOKEN_QUERY, TOKEN_USER, TokenUser,
+    InitializeAcl, InitializeSecurityDescriptor, OBJECT_INHERIT_ACE, SE_DACL_PROTECTED, SECURITY_DESCRIPTOR,
+    SetKernelObjectSecurity, SetSecurityDescriptorControl, SetSecurityDescriptorDacl, TOKEN_QUERY, TOKEN_USER,
+    TokenUser,
 };
 use windows_sys::Win32::Storage::FileSystem::{
     FILE_ALL_ACCESS, FILE_APPEND_DATA, FILE_FLAG_BACKUP_SEMANTICS, FILE_READ_ATTRIBUTES, LockFile, READ_CONTROL,
@@ -26,6 +27,7 @@ use windows_sys::Win32::Storage::FileSystem::{
 use windows_sys::Win32::System::Threading::{CreateEventW, GetCurrentProcess, OpenProcessToken};
 
 const RENAMING_PATIENCE: Duration = Duration::from_secs(10);
+const DESCRIPTOR_REVISION: u32 = 1;
 const POLL: Duration = Duration::from_millis(10);
 
 /// An event that is named after the file's number. It exists for as long as some process has it open.
@@ -77,30 +79,37 @@ pub fn create_private_folder(path: &Path) -> io::Result<()> {
     restrict(path, OBJECT_INHERIT_ACE | CONTAINER_INHERIT_ACE).inspect_err(|_| _ = fs::remove_dir(path))
 }
 
-/// Leaves this process's user alone on its list, and takes none from the folders above it.
+/// Leaves this process's user alone on the list of a new file or folder, and takes none from the folders above it.
 fn restrict(path: &Path, inheritance: u32) -> io::Result<()> {
     let file = open(path, READ_CONTROL | WRITE_DAC | FILE_READ_ATTRIBUTES)?;
     // A user's id has at most 68 bytes.
     let (mut token, mut user, mut list, mut length) = (null_mut(), [0u64; 32], [0u64; 32], 0);
     let (room, list) = (size_of_val(&user) as u32, list.as_mut_ptr().cast::<ACL>());
-    // SAFETY: both buffers are aligned, have `room` bytes and outlive the calls. The id points into `user`.
-    let code = unsafe {
+    let mut descriptor = SECURITY_DESCRIPTOR::default();
+    let descriptor = (&raw mut descriptor).cast();
+    // SAFETY: all three outlive the calls, and both buffers are aligned and have `room` bytes. The id points into `user`.
+    unsafe {
         check(OpenProcessToken(GetCurrentProcess(), TOKEN_QUERY, &mut token))?;
         let token = OwnedHandle::from_raw_handle(token);
         check(GetTokenInformation(token.as_raw_handle(), TokenUser, user.as_mut_ptr().cast(), room, &mut length))?;
         let id = (*user.as_ptr().cast::<TOKEN_USER>()).User.Sid;
         check(InitializeAcl(list, room, ACL_REVISION))?;
         check(AddAccessAllowedAceEx(list, ACL_REVISION, inheritance, FILE_ALL_ACCESS, id))?;
-        let parts = DACL_SECURITY_INFORMATION | PROTECTED_DACL_SECURITY_INFORMATION;
-        SetSecurityInfo(file.as_raw_handle(), SE_FILE_OBJECT, parts, null_mut(), null_mut(), list, null())
-    };
-    unless_unsupported(if code == 0 { Ok(()) } else { Err(io::Error::from_raw_os_error(code as i32)) })
+        check(InitializeSecurityDescriptor(descriptor, DESCRIPTOR_REVISION))?;
+        check(SetSecurityDescriptorDacl(descriptor, 1, list, 0))?;
+        check(SetSecurityDescriptorControl(descriptor, SE_DACL_PROTECTED, SE_DACL_PROTECTED))?;
+        unless_unsupported(check(SetKernelObjectSecurity(file.as_raw_handle(), DACL_SECURITY_INFORMATION, descriptor)))
+    }
 }
 
 pub fn sync(path: &Path) -> io::Result<()> {
     // A flush needs some right to write. Any user has this one on the top folder of a drive.
-    let synced = open(path, FILE_APPEND_DATA)?.sync_all();
-    if path.is_dir() { unless_unsupported(synced) } else { synced }
+    match open(path, FILE_APPEND_DATA).and_then(|file| file.sync_all()) {
+        synced if !path.is_dir() => synced,
+        // She cannot have changed a folder that she may not add to.
+        Err(why) if why.kind() == ErrorKind::PermissionDenied => Ok(()),
+        synced => unless_unsupported(synced),
+    }
 }
 
 pub fn rename(from: &Path, to: &Path) -> io::Result<()> {

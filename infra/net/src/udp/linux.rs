@@ -62,7 +62,7 @@ impl Socket {
         let mut waited = [None, waker.map(Waker::as_fd).or(other), other]
             .map(|descriptor| PollFd::new(descriptor.unwrap_or(self.as_fd()), PollFlags::POLLIN));
         let count = 1 + usize::from(waker.is_some()) + usize::from(other.is_some());
-        let timeout = timeout.filter(|timeout| libc::time_t::try_from(timeout.as_secs()).is_ok());
+        let timeout = timeout.filter(|timeout| libc::c_long::try_from(timeout.as_secs()).is_ok());
         match ppoll(&mut waited[..count], timeout.map(Into::into), None) {
             Ok(_) | Err(nix::Error::EINTR) => {}
             Err(error) => return Err(error.into()),
