@@ -8,8 +8,6 @@ use alibi_base::{files, system};
 
 use crate::FILES;
 
-/// Lies beside `files/`, if any file or folder there could not have its own name.
-const RENAMED: &str = "renamed.toml";
 const SHORT_BYTES: usize = 100;
 
 /// Makes an item's folders and files, each after its parent.
@@ -23,13 +21,17 @@ pub(crate) struct Placer<'a> {
 }
 
 /// The place of each file and folder whose last name was changed, by its path in the item.
-#[derive(Default)]
+#[derive(Default, serde::Deserialize)]
+#[serde(transparent)]
 pub struct Renamed(BTreeMap<String, String>);
 
 impl Renamed {
+    /// Lies beside `files/`, if any file or folder there could not have its own name.
+    pub const FILE: &str = "renamed.toml";
+
     /// Of the item in this folder. The list is not signed, so it only says where to look.
     pub fn read(root: &Path) -> Self {
-        Self(files::read_toml(&root.join(RENAMED)).unwrap_or_default())
+        Self(files::read_toml(&root.join(Renamed::FILE)).unwrap_or_default())
     }
 
     /// Where the file of this path lies, from the item's folder.
@@ -74,7 +76,11 @@ impl<'a> Placer<'a> {
     }
 
     pub fn finish(self) -> io::Result<()> {
-        if self.renamed.0.is_empty() { Ok(()) } else { files::write_toml(&self.root.join(RENAMED), &self.renamed.0) }
+        if self.renamed.0.is_empty() {
+            Ok(())
+        } else {
+            files::write_toml(&self.root.join(Renamed::FILE), &self.renamed.0)
+        }
     }
 }
 

@@ -89,7 +89,11 @@ impl Listing {
 
     pub fn read(folder: &Path) -> Result<Self, BadInput> {
         let path = folder.join(Self::FILE);
-        from_json(&files::read_text(&path)?).map_err(|why| files::blame(&path, why))
+        Self::parse(&path, &files::read_text(&path)?)
+    }
+
+    pub fn parse(path: &Path, text: &str) -> Result<Self, BadInput> {
+        from_json(text).map_err(|why| files::blame(path, why))
     }
 }
 
@@ -208,8 +212,15 @@ impl Certified<'_> {
 
     /// `folder` has the list, if the certificate lacks it.
     pub fn contents(&self, folder: &Path) -> Result<Result<Contents, Uncertified>, BadInput> {
+        self.contents_by(|| Listing::read(folder))
+    }
+
+    pub fn contents_by(
+        &self,
+        read: impl FnOnce() -> Result<Listing, BadInput>,
+    ) -> Result<Result<Contents, Uncertified>, BadInput> {
         let Certificate { statement, files, .. } = self.certificate;
-        let files = files.clone().map_or_else(|| Listing::read(folder).map(|listing| listing.files), Ok)?;
+        let files = files.clone().map_or_else(|| read().map(|listing| listing.files), Ok)?;
         Ok(if statement.lists(&files) { Ok(Contents(files)) } else { Err(Uncertified::OtherFiles) })
     }
 }
@@ -229,7 +240,7 @@ pub fn describe_facts(content: Content, speed: Speed, attempts: &Attempts) -> St
 impl fmt::Display for Certified<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Word { sender, first_day, last_day, given_on, policy, attempts, .. } = &self.word;
-        let name = self.word.sender_name.as_ref().map_or("a former reporter".into(), |name| format!("{name:?}"));
+        let name = self.word.sender_name.as_ref().map_or("not named".into(), |name| format!("{name:?}"));
         writeln!(f, "Sender     {name}, with the key {sender}")?;
         writeln!(f, "Story      {:?}", self.certificate.statement.story)?;
         writeln!(f, "Files      {}, counting the message", self.certificate.statement.files)?;

@@ -52,6 +52,8 @@ pub struct Checked {
     /// The first few lines that fail, by number, and why.
     pub failures: Vec<(u64, String)>,
     pub bundle: Option<Sealed>,
+    /// The keys that it was held to. `None` if it failed before any were trusted.
+    pub network: Option<Network>,
     /// The time of the list of disowned anchors to which the receipts were held.
     pub as_of: Option<String>,
 }
@@ -189,6 +191,7 @@ pub fn verify_with(
              its keys since, give its present network.toml to --network, beside any --fingerprint",
         ));
     }
+    checked.network = Some(network.clone());
     checked.as_of = disowned.map(|list| list.as_of.clone());
     let (verifier, mut met) = (Verifier::requiring(network, cosigners), HashMap::<SessionId, _>::default());
     while lines.fill(&mut some)? {

@@ -28,8 +28,12 @@ const A_DISKS_OWN: [&str; 11] = [
 
 /// Reads UTF-8 text, or the UTF-16 that a byte-order mark announces, without that mark.
 pub fn read_text(path: &Path) -> Result<String, BadInput> {
-    let bytes = std::fs::read(path).map_err(|why| blame(path, why))?;
-    let (text, _, is_garbled) = encoding_rs::UTF_8.decode(&bytes);
+    parse_text(path, &std::fs::read(path).map_err(|why| blame(path, why))?)
+}
+
+/// The same for a file that has been read.
+pub fn parse_text(path: &Path, bytes: &[u8]) -> Result<String, BadInput> {
+    let (text, _, is_garbled) = encoding_rs::UTF_8.decode(bytes);
     if is_garbled {
         let line =
             1 + text.chars().take_while(|&it| it != char::REPLACEMENT_CHARACTER).filter(|&it| it == '\n').count();
@@ -45,7 +49,11 @@ pub fn contents_of(folder: &Path) -> impl Iterator<Item = String> {
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, BadInput> {
-    toml::from_str(&read_text(path)?).map_err(|why| blame(path, why))
+    parse_toml(path, &read_text(path)?)
+}
+
+pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, BadInput> {
+    toml::from_str(text).map_err(|why| blame(path, why))
 }
 
 pub fn write_toml<T: Serialize>(path: &Path, value: &T) -> io::Result<()> {

@@ -74,7 +74,11 @@ impl Network {
     pub const FORMAT: u32 = 1;
 
     pub fn read(path: &Path) -> Result<Self, BadInput> {
-        let network: Self = files::read_toml(path)?;
+        Self::parse(path, &files::read_text(path)?)
+    }
+
+    pub fn parse(path: &Path, text: &str) -> Result<Self, BadInput> {
+        let network: Self = files::parse_toml(path, text)?;
         if network.format != Self::FORMAT {
             return Err(files::blame(path, format!("format {} is not {}", network.format, Self::FORMAT)));
         }

@@ -1,7 +1,6 @@
 //! The editor's commands, and the operator's say over what the log keeps.
 
 mod audit;
-mod certificate;
 mod outputs;
 #[cfg(feature = "nodes")]
 pub mod retention;

@@ -1,25 +1,13 @@
 //! `alibi verify`.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use alibi_base::{BadInput, Hash, files};
+use alibi_base::{BadInput, Hash};
+use alibi_checker::{Files, Given, Request};
+use alibi_records::Disowned;
 use alibi_records::receipts::{CosignerKey, Cosigners};
-use alibi_records::{Disowned, Network};
-use alibi_verify::{Certificate, Checked, LaterPermit, Sealed, Trust, released_rule, verify_with};
-
-use super::certificate::Given;
-
-const NO_PERMIT: &str = "It FAILS as an audit: it is of the first format, so nothing in it shows that this key is an \
-    editor's, and whole sessions may have been left out. Ask the editor for a new bundle of the same stories, made \
-    with the same key, and give that to --permit-from.";
-
-pub const NO_LIST: &str = "To learn whether the operator has since disowned a landmark or endpoint that a proof rests on, ask \
-    an editor for a new disowned.toml, and give that to --disowned.";
-
-/// Another program may have laid one out more widely.
-const LONGEST_CERTIFICATE: u64 = 16 * Certificate::MOST_BYTES as u64;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("keys").required(true).multiple(true))]
@@ -55,19 +43,6 @@ pub struct Verify {
     trust_retired: bool,
 }
 
-const RETIRED: &str =
-    "The log's key that signed this has since been retired, and whoever has it could have forged this.";
-
-const RETIRED_LIST: &str = "the key that signed it has since been retired, so it may be forged. An editor's next audit or \
-    fetch writes a new list. If you have had this very file since before the change of keys, add --trust-retired";
-
-pub const NOT_TRUSTED: &str = "It FAILS, since only a retired key vouches for it. An editor's next audit or fetch gets the \
-    present key's word. If you have had this very file since before the change of keys, add --trust-retired.";
-
-pub fn checked_against(time: &str) -> String {
-    format!("Checked against the anchors that the operator had disowned by {time}.")
-}
-
 impl Verify {
     /// Says whether everything holds.
     pub fn run(self) -> anyhow::Result<bool> {
@@ -77,89 +52,29 @@ impl Verify {
         let mut listed = self.listed_as.into_iter();
         let given = Vec::from_iter(self.item_files.into_iter().map(|path| Given { path, listed_as: listed.next() }));
         let cosigners = Cosigners::new(self.cosigner, self.cosigners_needed)?;
-        let network = self.network.as_deref().map(Network::read).transpose()?;
-        let open = |path: &Path| File::open(path).map(BufReader::new).map_err(|why| files::blame(path, why));
-        let read_permit = |path| LaterPermit::read(open(path)?).map_err(|why| files::blame(path, why));
-        let later = self.permit_from.as_deref().map(read_permit).transpose()?;
         let beside = self.network.as_deref().map(Disowned::path_beside).filter(|path| path.exists());
-        let list = self.disowned.or(beside);
-        let disowned: Option<Disowned> = list.as_deref().map(files::read_toml).transpose()?;
-        if let (Some(path), Some(list), Some(network)) = (&list, &disowned, &network)
-            && !self.trust_retired
-            && !network.retired.is_empty()
-            && list.is_of(network)
-            && !list.is_in_force(network)
-        {
-            return Err(files::blame(path, RETIRED_LIST).into());
-        }
-        let trust = match self.fingerprint {
-            Some(fingerprint) => Trust::Fingerprint(fingerprint, network),
-            None => Trust::Network(network.expect("clap needs one")),
-        };
-        // It may be a pipe, which can be read only once.
-        let (mut rest, mut start) = (open(&self.file)?, Vec::new());
-        (&mut rest).take(LONGEST_CERTIFICATE).read_to_end(&mut start).map_err(|why| files::blame(&self.file, why))?;
-        if let Some(certificate) = Certificate::read(&start).map_err(|why| files::blame(&self.file, why))? {
-            let Trust::Network(network) = &trust else {
-                return Err(BadInput::new("a certificate needs --network, and has no fingerprint").into());
-            };
-            let (folder, trust) = (files::folder_of(&self.file), (network, self.trust_retired));
-            return super::certificate::verify(&certificate, folder, &given, trust, disowned.as_ref(), &cosigners);
-        }
-        if !given.is_empty() {
-            return Err(files::blame(&self.file, "it is not a certificate, and only a certificate lists files").into());
-        }
-        let mut checked = verify_with(start.chain(rest), trust, later, disowned.as_ref(), cosigners)
-            .map_err(|why| files::blame(&self.file, why))?;
-        let is_by_retired_key = checked.is_by_retired_key;
-        // With no network.toml, a fingerprint is all that she trusts.
-        checked.is_by_retired_key &= !self.trust_retired && self.network.is_some();
+        let Self { file, network, fingerprint, permit_from, trust_retired, .. } = self;
+        let disowned = self.disowned.or(beside);
+        let request = Request { file, given, network, fingerprint, permit_from, disowned, cosigners, trust_retired };
+        Ok(request.check(&Disk, &mut io::stdout().lock())?.passes)
+    }
+}
 
-        let out = &mut io::stdout().lock();
-        let Checked { proved, unproved, speeds, by_released_rule, described, failed, failures, bundle, as_of, .. } =
-            &checked;
-        described.iter().try_for_each(|receipt| writeln!(out, "{receipt}"))?;
-        if proved + unproved > described.len() as u64 {
-            writeln!(out, "and {} more", proved + unproved - described.len() as u64)?;
-        }
-        failures.iter().try_for_each(|(line, why)| writeln!(out, "line {line} fails: {why}"))?;
-        write!(out, "Receipts that hold: {proved} Proved, {unproved} Unproved.")?;
-        if *failed > 0 {
-            write!(out, " Lines that FAIL: {failed}.")?;
-        }
-        writeln!(out)?;
-        if *proved > 0 && bundle.is_none() {
-            writeln!(out, "Of those, {}.", alibi_verify::describe_speeds(speeds))?;
-        }
-        if let Some(waived) = checked.waived.if_any() {
-            writeln!(out, "In some of them, {}.", waived.warning())?;
-        }
-        if *by_released_rule > 0 && bundle.is_none() {
-            writeln!(out, "{}.", released_rule(*by_released_rule))?;
-        }
-        if is_by_retired_key {
-            writeln!(out, "{RETIRED}")?;
-        }
-        if let Some(Sealed { by, editor_on, fingerprint, report }) = bundle {
-            writeln!(out, "The bundle is whole, and its fingerprint is {fingerprint}.")?;
-            match editor_on {
-                Some(day) => write!(out, "It was sealed by {by}, an editor of this network on {day}.\n\n{report}")?,
-                // A report that says "passed" would be quoted without the rest.
-                None if report.passed() => writeln!(out, "It was sealed by {by}. {NO_PERMIT}")?,
-                None => write!(out, "It was sealed by {by}. {NO_PERMIT}\n\n{report}")?,
-            }
-        } else if *failed == 0 {
-            writeln!(out, "This is a plain export. Only a bundle shows that no receipt is missing.")?;
-        }
-        match (as_of, bundle) {
-            (None, _) if !checked.passed() => {}
-            (Some(time), _) => writeln!(out, "{}", checked_against(time))?,
-            (None, Some(_)) => writeln!(out, "All this is as of the bundle's sealing. {NO_LIST}")?,
-            (None, None) => writeln!(out, "All this is as of the day on which each receipt was saved. {NO_LIST}")?,
-        }
-        if checked.is_by_retired_key {
-            writeln!(out, "{NOT_TRUSTED}")?;
-        }
-        Ok(checked.passed())
+struct Disk;
+
+impl Files for Disk {
+    fn open(&self, path: &Path) -> io::Result<impl Read> {
+        File::open(path)
+    }
+
+    /// As it was typed, and then by its folder's true path. A link counts by its own name.
+    fn path_below(&self, folder: &Path, path: &Path) -> Vec<PathBuf> {
+        let (Ok(folder), Ok(typed)) = (folder.canonicalize(), std::path::absolute(path)) else { return Vec::new() };
+        let resolved = || Some(typed.parent()?.canonicalize().ok()?.join(typed.file_name()?));
+        let below = |path: PathBuf| {
+            let root = path.ancestors().skip(1).find(|it| it.canonicalize().is_ok_and(|it| it == folder))?;
+            Some(PathBuf::from_iter(path.strip_prefix(root).ok()?))
+        };
+        [Some(typed.clone()), resolved()].into_iter().flatten().filter_map(below).collect()
     }
 }

@@ -1,18 +1,17 @@
-//! `alibi verify` of an item's certificate.
+//! An item's certificate, and the files that must be the item's.
 
-use std::fs::File;
-use std::io::{self, Write};
+use std::collections::BTreeSet;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use alibi_base::{BadInput, files};
-use alibi_parcel::{FILES, MESSAGE, as_posted};
+use alibi_parcel::{FILES, MESSAGE, Renamed, as_posted};
 use alibi_protocol::upload::measure;
 use alibi_records::receipts::{Content, Cosigners};
 use alibi_records::{Disowned, Network};
-use alibi_verify::{Certificate, Contents, Found, Measure};
+use alibi_verify::{Certificate, Contents, Found, Listing, Measure};
 
-use super::verify::{NO_LIST, NOT_TRUSTED, checked_against};
-use crate::commands::letters::plain;
+use crate::{Files, Finding, NO_LIST, NOT_TRUSTED, checked_against, text_of};
 
 /// A file that must be one of the item's.
 pub struct Given {
@@ -21,23 +20,31 @@ pub struct Given {
     pub listed_as: Option<String>,
 }
 
-/// Says whether it holds, shows all of the content Proved, and lists each of these files. `folder` is where it lies.
+pub struct Item<'a, F> {
+    pub picked: &'a F,
+    /// Where its certificate lies.
+    pub folder: &'a Path,
+    pub given: &'a [Given],
+}
+
+/// Says whether it holds, shows all of the content Proved, and lists each of these files.
 pub fn verify(
     certificate: &Certificate,
-    folder: &Path,
-    given: &[Given],
+    Item { picked, folder, given }: Item<impl Files>,
     (network, trusts_retired): (&Network, bool),
     disowned: Option<&Disowned>,
     cosigners: &Cosigners,
-) -> anyhow::Result<bool> {
+    out: &mut impl Write,
+) -> anyhow::Result<Finding> {
     if disowned.is_some_and(|list| !list.is_of(network)) {
         return Err(BadInput::new("the list of disowned anchors is not this network's").into());
     }
-    let read = |Given { path, .. }: &Given| File::open(path).and_then(measure).map_err(|why| files::blame(path, why));
-    let (measured, out) = (given.iter().map(read).collect::<Result<Vec<_>, _>>()?, &mut io::stdout().lock());
+    let read = |Given { path, .. }: &Given| picked.open(path).and_then(measure).map_err(|why| files::blame(path, why));
+    let measured = given.iter().map(read).collect::<Result<Vec<_>, _>>()?;
+    let finding = |passes, caveat| Finding { passes, caveat, network: Some(network.clone()) };
     let certified = match certificate.check(network, disowned).and_then(|it| it.require(cosigners)) {
         Ok(certified) => certified,
-        Err(why) => return Ok(writeln!(out, "The certificate FAILS: {why}.").map(|()| false)?),
+        Err(why) => return Ok(writeln!(out, "The certificate FAILS: {why}.").map(|()| finding(false, None))?),
     };
     writeln!(out, "{certified}")?;
     if cosigners.are_needed() {
@@ -55,15 +62,22 @@ pub fn verify(
         )?,
         false => writeln!(out, "The certificate is genuine, but FAILS to show that all of the content was Proved.")?,
     }
-    let mut doubts = Vec::new();
-    match (!given.is_empty()).then(|| certified.contents(folder)).transpose()? {
+    let (mut doubts, mut caveat) = (Vec::new(), Some("No file was checked against it.".to_owned()));
+    let (list, renamed) = (folder.join(Listing::FILE), folder.join(Renamed::FILE));
+    let listing = || Listing::parse(&list, &text_of(picked, &list)?);
+    let renamed = text_of(picked, &renamed).and_then(|text| files::parse_toml(&renamed, &text)).unwrap_or_default();
+    match (!given.is_empty()).then(|| certified.contents_by(listing)).transpose()? {
         None => {}
         Some(Err(why)) => passes = writeln!(out, "Each file FAILS: {why}.").map(|()| false)?,
         Some(Ok(contents)) => {
+            let mut unseen = BTreeSet::from_iter(contents.iter().map(|it| &*it.path));
             for (given, file) in given.iter().zip(measured) {
                 let path = given.path.display();
-                match given.find(&contents, file, folder) {
-                    Ok(Found::Is(listed)) => writeln!(out, "{path} is the item's {listed:?}.")?,
+                match given.find(&contents, file, place_in(picked, folder, &given.path), &renamed) {
+                    Ok(Found::Is(listed)) => {
+                        unseen.remove(listed);
+                        writeln!(out, "{path} is the item's {listed:?}.")?
+                    }
                     Ok(Found::Not) => {
                         passes = false;
                         writeln!(out, "{path} FAILS: it is none of the item's files, or not the one of that name.")?
@@ -71,11 +85,14 @@ pub fn verify(
                     Ok(Found::Perhaps(listed)) => doubts.push(format!(
                         "{path} is NOT CHECKED: it has the bytes of the item's {listed:?}, but may be another file that \
                          was emptied or overwritten. If you mean that one, give --as {}",
-                        plain(&shlex::try_quote(listed).unwrap_or_default())
+                        shlex::try_quote(listed).unwrap_or_default().replace(char::is_control, "\u{fffd}")
                     )),
                     Err(doubt) => doubts.push(format!("{path} is NOT CHECKED: {doubt}")),
                 }
             }
+            let all = contents.iter().count();
+            caveat =
+                (!unseen.is_empty()).then(|| format!("Only {} of its {all} files were checked.", all - unseen.len()));
         }
     }
     doubts.iter().try_for_each(|doubt| writeln!(out, "{doubt}"))?;
@@ -85,19 +102,25 @@ pub fn verify(
     }
     match doubts.first() {
         Some(doubt) if passes => Err(BadInput::new(doubt).into()),
-        _ => Ok(passes),
+        _ => Ok(finding(passes, caveat)),
     }
 }
 
 impl Given {
-    fn find<'a>(&self, contents: &'a Contents, file: Measure, folder: &Path) -> Result<Found<'a>, String> {
-        match (&self.listed_as, place_in(folder, &self.path)) {
+    fn find<'a>(
+        &self,
+        contents: &'a Contents,
+        file: Measure,
+        place: Option<PathBuf>,
+        renamed: &Renamed,
+    ) -> Result<Found<'a>, String> {
+        match (&self.listed_as, place) {
             (Some(listed), _) if contents.iter().all(|it| it.path != *listed) => {
                 Err(format!("the item has no {listed:?}; its paths are {MESSAGE} and those that begin with {FILES}/"))
             }
             (Some(listed), _) => Ok(contents.at(listed, file)),
             (None, Some(place)) => {
-                let (renamed, paths) = (alibi_parcel::Renamed::read(folder), || contents.iter().map(|it| &it.path));
+                let paths = || contents.iter().map(|it| &it.path);
                 // That list is not signed, so it cannot give away a file's own place.
                 let own = paths().find(|path| place == Path::new(path));
                 let listed = own.or_else(|| paths().find(|path| place == Path::new(&renamed.place_of(path))));
@@ -108,14 +131,10 @@ impl Given {
     }
 }
 
-/// Its path from a certificate's folder, if it lies where an item keeps its files. A link there counts by its own name.
-fn place_in(folder: &Path, path: &Path) -> Option<PathBuf> {
-    let (folder, typed) = (folder.canonicalize().ok()?, std::path::absolute(path).ok()?);
-    let below = |path: &Path| {
-        let root = path.ancestors().skip(1).find(|it| it.canonicalize().is_ok_and(|it| it == folder))?;
-        let place = PathBuf::from_iter(path.strip_prefix(root).ok()?);
-        let is_an_items = place == Path::new(MESSAGE) || place.parent()?.starts_with(FILES);
-        (is_an_items && place.iter().all(|part| part != "..")).then_some(place)
-    };
-    below(&typed).or_else(|| below(&typed.parent()?.canonicalize().ok()?.join(typed.file_name()?)))
+/// Its path from a certificate's folder, if it lies where an item keeps its files.
+fn place_in(picked: &impl Files, folder: &Path, path: &Path) -> Option<PathBuf> {
+    picked.path_below(folder, path).into_iter().find(|place| {
+        let is_an_items = place == Path::new(MESSAGE) || place.parent().is_some_and(|it| it.starts_with(FILES));
+        is_an_items && place.iter().all(|part| part != "..")
+    })
 }

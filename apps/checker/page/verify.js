@@ -1,0 +1,88 @@
+// Gathers what the user has picked, and shows the program's answer. Every verdict, and its wording, is the program's.
+
+/**
+ * @typedef {{ name: string, operator_keys: string[], snapshot_keys: string[], log_keys: string[], retired?: { key: string }[] }} Network
+ * @typedef {{ passes: boolean, words: string, caveat?: string | null, error?: string, network?: Network | null }} Answer
+ */
+
+/** @param {string} id */
+const byId = (id) => /** @type {HTMLInputElement} */ (document.getElementById(id));
+/** @param {string} id */
+const picked = (id) => [...(byId(id).files ?? [])];
+
+const program = Uint8Array.from(atob(byId("program").textContent ?? ""), (letter) => letter.charCodeAt(0));
+const script = URL.createObjectURL(new Blob([byId("worker").textContent ?? ""], { type: "text/javascript" }));
+/** @type {Worker | undefined} */
+let worker;
+
+/** The files under the paths by which the program is asked about them, or nothing while the form lacks something. */
+function gather() {
+  /** @type {Map<string, Blob>} */
+  const files = new Map();
+  /** Two that have one name are both checked. @param {File} file */
+  const add = (file) => {
+    let path = file.name;
+    for (let number = 2; files.has(path); number++) path = `(${number})/${file.name}`;
+    files.set(path, file);
+    return path;
+  };
+  // Keys are never taken from the item's folder, since whoever made that could have made them too.
+  const inFolder = picked("folder").map((file) => (files.set(file.webkitRelativePath, file), file.webkitRelativePath));
+  const [file, network, disowned, permit_from] = ["file", "network", "disowned", "permit"].map((id) => picked(id).map(add)[0]);
+  const asked = {
+    file: file ?? inFolder.find((path) => /^[^/]*\/certificate\.json$/.test(path)) ?? (inFolder.length ? "certificate.json" : null),
+    item_files: [...inFolder.filter((path) => /^[^/]*\/(message\.txt$|files\/)/.test(path)), ...picked("files").map(add)],
+    network,
+    disowned,
+    permit_from,
+    fingerprint: byId("fingerprint").value.trim(),
+    cosigners: byId("cosigners").value.split(/\s+/).filter(Boolean),
+    cosigners_needed: byId("needed").valueAsNumber || null,
+    trust_retired: byId("retired").checked,
+  };
+  return asked.file && (network || asked.fingerprint) ? files.set("", new Blob([JSON.stringify(asked)])) : null;
+}
+
+/** @param {string} state @param {string} headline */
+function announce(state, headline) {
+  Object.assign(byId("verdict"), { className: `notice ${state}`, textContent: headline });
+}
+
+/** @param {Answer} answer */
+function show({ passes, words, caveat, error, network }) {
+  if (error) announce("warn", `NOT CHECKED: ${error}`);
+  else if (passes) announce(caveat ? "warn" : "good", `It holds, if you trust the keys below. ${caveat ?? ""}`);
+  else announce("bad", "It FAILS.");
+  Object.assign(byId("words"), { textContent: words, hidden: !words });
+  byId("trusted").hidden = !network;
+  if (!network) return;
+  /** @param {string[]} keys */
+  const lines = (keys) =>
+    [...new Set(keys)].map((key) => (network.retired?.some((it) => it.key === key) ? `${key} (retired)` : key)).join("\n");
+  byId("source").textContent = picked("network")[0]?.name ?? "The bundle itself, whose fingerprint you gave";
+  byId("name").textContent = JSON.stringify(network.name);
+  byId("log-keys").textContent = lines(network.log_keys);
+  byId("snapshot-keys").textContent = lines(network.snapshot_keys);
+}
+
+/** No verdict stays on the page once anything that it rests on has changed. */
+function check() {
+  worker?.terminate();
+  worker = undefined;
+  byId("words").hidden = byId("trusted").hidden = true;
+  const files = gather();
+  announce("", files ? "Checking…" : "Pick what to check, and whose keys to trust.");
+  if (!files) return;
+  const own = (worker = new Worker(script));
+  own.onmessage = ({ data }) => own === worker && show(data);
+  own.onerror = ({ message }) => own === worker && show({ passes: false, words: "", error: message });
+  own.postMessage({ program, files });
+}
+
+// A folder brings its own certificate.
+byId("folder").addEventListener("change", () => (byId("file").value = ""));
+byId("file").addEventListener("change", () => (byId("folder").value = ""));
+byId("form").addEventListener("change", check);
+byId("form").addEventListener("submit", (event) => event.preventDefault());
+byId("form").addEventListener("reset", () => setTimeout(check));
+check();
