@@ -59,7 +59,7 @@ impl<'a> Certifier<'a> {
     pub async fn prepare(&self, id: ItemId) {
         let Some(&Delivery { sender: client, item, day, .. }) = self.memory.delivered.get(&id) else { return };
         let first_day = Day(day.0.saturating_sub(DAYS_ON_ITS_WAY));
-        let call = Vouch { client, item, first_day, age: self.begun.elapsed(), sessions_seen: 0 };
+        let call = Vouch { client, item, first_day, age: self.begun.elapsed(), sessions_seen: 0, is_nameless: false };
         timeout(ANSWER_TIME, self.shards.vouch(call)).await.ok();
     }
 
@@ -89,7 +89,7 @@ impl<'a> Certifier<'a> {
         while (std::mem::take(&mut is_retired) || !word.as_ref().is_some_and(Word::is_final))
             && let Ok(listing) = Listing::read(&folder.path)
             && let Some((certificate, newer)) =
-                self.ask(listing, folder).await.inspect_err(|_| self.has_failed.store(true, Relaxed))?
+                self.ask(listing, folder, false).await.inspect_err(|_| self.has_failed.store(true, Relaxed))?
         {
             let fuller = word.as_ref().filter(|word| word.shows_more_than(&newer));
             if fuller.is_some_and(|word| !newer.shows_more_than(word)) {
@@ -106,12 +106,22 @@ impl<'a> Certifier<'a> {
         Ok(word)
     }
 
-    async fn ask(&self, listing: Listing, folder: &Folder) -> anyhow::Result<Option<(Certificate, Word)>> {
+    pub async fn without_name(&self, listing: Listing, folder: &Folder) -> anyhow::Result<Option<(Certificate, Word)>> {
+        let Some((certificate, word)) = self.ask(listing, folder, true).await? else { return Ok(None) };
+        Ok(Some((self.footing(&word).await.into_iter().fold(certificate, Certificate::with), word)))
+    }
+
+    async fn ask(
+        &self,
+        listing: Listing,
+        folder: &Folder,
+        is_nameless: bool,
+    ) -> anyhow::Result<Option<(Certificate, Word)>> {
         ensure!(!self.has_failed.load(Relaxed), "the log did not answer for another item");
         let (client, item, first_day) =
             (listing.statement.sender, listing.statement.item, listing.statement.first_day());
         let sessions_seen = self.memory.sessions_seen(ItemMark::new(&client, item));
-        let call = Vouch { client, item, first_day, age: self.begun.elapsed(), sessions_seen };
+        let call = Vouch { client, item, first_day, age: self.begun.elapsed(), sessions_seen, is_nameless };
         let signed = match timeout(ANSWER_TIME, self.shards.vouch(call)).await.ok().context("the log did not answer")? {
             // Its sender gave its sessions another story.
             Err(why) if why.is::<Refusal>() => None,

@@ -63,7 +63,11 @@ pub fn inside(folder: &Path, path: &str) -> anyhow::Result<PathBuf> {
 
 impl Folder {
     pub fn new(desk: &Desk, out: &Path, id: ItemId) -> Self {
-        Self { desk: desk.clone(), id, path: out.join(id.to_string()) }
+        Self::at(desk, out.join(id.to_string()), id)
+    }
+
+    pub fn at(desk: &Desk, path: PathBuf, id: ItemId) -> Self {
+        Self { desk: desk.clone(), id, path }
     }
 
     /// `None` if there is none that can be read.

@@ -16,6 +16,7 @@ mod kept;
 mod marks;
 mod memory;
 mod missing;
+mod nameless;
 mod remote;
 mod reply;
 mod settled;

@@ -61,7 +61,7 @@ pub struct Memory {
 }
 
 impl Memory {
-    fn of(desk: &Desk) -> anyhow::Result<Self> {
+    pub fn of(desk: &Desk) -> anyhow::Result<Self> {
         let mut memory: Self = twice::read(&desk.data.join(FILE))?.unwrap_or_default();
         memory.dismissed.extend(alibi_parcel::ids_in(&desk.data, DISMISSED)?);
         Ok(memory)

@@ -77,6 +77,14 @@ pub enum Task {
         #[command(flatten)]
         letter: LetterArgs,
     },
+    /// Write a second certificate in an item's folder, to hand on, which leaves out its sender's name
+    WithoutName {
+        #[command(flatten)]
+        editor: EditorArgs,
+        /// The item's folder
+        #[arg(value_name = "DIR")]
+        item: PathBuf,
+    },
     /// Have `fetch` no longer fail for an item that is missing or does not open
     Dismiss {
         #[command(flatten)]
@@ -171,6 +179,13 @@ pub fn run(Command::Desk { task }: Command) -> anyhow::Result<ExitCode> {
             let ((desk, home), bureau) = (editor.open()?, letter.bureau.as_deref());
             let item = Tray::new(&desk, editor.usual_out()).latest_of(&to, &story)?;
             tell_replied(&desk, runtime.block_on(desk.write_first(item.id, letter.gather(&home)?, bureau))?)?;
+        }
+        Task::WithoutName { editor, item } => {
+            println!("{}", runtime.block_on(editor.open()?.0.certify_without_name(&item))?.display());
+            eprintln!(
+                "It still shows her key, which all her certificates share, the story, the days, her policy, the \
+                 landmarks on her way, and the files' names. Read it before you hand it on."
+            );
         }
         Task::Dismiss { editor, items, all: _ } => {
             runtime.block_on(editor.open()?.0.dismiss(&items))?.iter().for_each(|id| println!("Dismissed {id}."));

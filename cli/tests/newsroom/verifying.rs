@@ -36,6 +36,26 @@ fn each_of_two_posted_files_with_one_name_passes_as_itself_and_neither_passes_on
 }
 
 #[test]
+fn a_certificate_without_her_name_holds_and_takes_no_name() {
+    let room = Newsroom::start();
+    let folder = format!("edna-items/{}", room.seal("--message news"));
+    room.tend_outbox();
+    room.until("desk fetch --home edna --out edna-items", |told| told["items"][0]["facts"]["content"] == "proved");
+    let verify =
+        |path: &str| room.run(&format!("verify {path} --network edna/network.toml --file {folder}/message.txt"));
+    let path = room.run_until(&format!("desk without-name --home edna {folder}"), |ran| ran.code == Some(0)).out;
+    let (said, text) = (verify(path.trim()).ok(), fs::read_to_string(room.path(path.trim())).unwrap());
+    assert!(said.contains("Sender     not named") && !text.contains("\"ana\""), "{said}{text}");
+    assert!(verify(&format!("{folder}/certificate.json")).ok().contains("Sender     \"ana\""));
+    fs::write(room.path("named"), text.replace("\"sender_name\": null", "\"sender_name\": \"ana\"")).unwrap();
+    verify("named").fails(1, "did not sign it");
+    room.add_editor("otto", "another");
+    let others = format!("desk without-name --home otto {folder}");
+    room.run_until(&others, |ran| ran.err.contains("no word on this item for you")).fails(1, "");
+    room.run("desk without-name --home edna edna").fails(2, "files.json");
+}
+
+#[test]
 fn a_bundle_is_held_to_its_fingerprint_and_to_a_list_that_newer_keys_signed() {
     let room = Newsroom::start();
     room.seal("--message news");

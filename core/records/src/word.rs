@@ -24,7 +24,7 @@ alibi_base::byte_string!(
 #[serde(deny_unknown_fields)]
 pub struct Word {
     pub sender: PublicKey,
-    /// `None` once she has left the roster.
+    /// `None` once she has left the roster, or if the editor asked for that.
     pub sender_name: Option<String>,
     pub item: ItemTag,
     pub story: Option<String>,

@@ -33,6 +33,8 @@ pub struct Vouch {
     pub age: Duration,
     /// How many of its sessions the log has shown the reader. If it has fewer now, it has lost some.
     pub sessions_seen: u64,
+    /// Whether to leave out its sender's name.
+    pub is_nameless: bool,
 }
 
 impl Call for Vouch {
@@ -48,7 +50,7 @@ impl Census {
         role: Role,
         call: Vouch,
     ) -> Reply<Option<SignedWord>> {
-        let Vouch { client, item, first_day, age, sessions_seen } = call;
+        let Vouch { client, item, first_day, age, sessions_seen, is_nameless } = call;
         let (reader, role) =
             if matches!(role, Role::Endpoint { .. }) { (client, Role::Client) } else { (reader, role) };
         let Ok(scope) = narrow(Filter { clients: Some([client].into()), ..Filter::default() }, reader, &role) else {
@@ -62,10 +64,11 @@ impl Census {
             return Ok(Err(Refusal::NotYours));
         }
         let Some(((story, policy), (first_day, last_day))) = terms.pop().zip(days) else { return Ok(Ok(None)) };
+        let sender = self.directory.look_up(client).await.or(Err(Unavailable::CatchingUp))?;
         let word = Word {
             sender: client,
             given_on: log.calendar.today().await?,
-            sender_name: self.directory.look_up(client).await.or(Err(Unavailable::CatchingUp))?.map(|it| it.name),
+            sender_name: sender.filter(|_| !is_nameless).map(|it| it.name),
             item,
             story,
             first_day,
