@@ -1,32 +1,27 @@
-// Sends a message from a home in which `alibi join` has saved a policy.
+// From a home in which `alibi join` has saved a policy:
 //
-//     cargo run -p alibi-client --example send -- ~/.alibi inbox "The minister resigned at noon."
+//     cargo run -p alibi-client --example send -- ~/.alibi echo "The minister resigned at noon."
 
 use std::time::Duration;
 
-use alibi_base::Home;
-use alibi_client::{Client, Reporter, Settings};
-use alibi_protocol::service::{Reply, Request};
+use alibi_client::{BadInput, Client, Error, Home, Receipt, Reporter};
+
+pub async fn send(home: Home, service: &str, text: &str) -> Result<(Vec<u8>, Receipt), Error> {
+    let (client, patience) = (Client::open(&Reporter::open(home)?, Some("example"))?, Duration::from_secs(15));
+    let mut message = client.send(service, text);
+    let reply = message.reply().await.map(Vec::from);
+    let closed = client.close(patience).await;
+    let reply = reply?;
+    closed?;
+    Ok((reply, message.receipt(patience).await?))
+}
 
 #[tokio::main(flavor = "current_thread")]
-async fn main() -> anyhow::Result<()> {
-    let Ok([_, home, service, message]) = <[String; 4]>::try_from(Vec::from_iter(std::env::args())) else {
-        anyhow::bail!("give a home folder, a service and a message");
+async fn main() -> Result<(), Error> {
+    let [_, home, service, text] = &Vec::from_iter(std::env::args())[..] else {
+        return Err(BadInput::new("give a home folder, a service and a message").into());
     };
-    let reporter = Reporter::open(Home::new(home))?;
-    let client = Client::start(&reporter, reporter.profile(Settings::default(), None)?)?;
-
-    // The reply comes first, and never waits for the receipt.
-    let trip = client.round_trip(Request::Message { service, body: message.into_bytes() });
-    match trip.reply.await? {
-        Ok(Reply::Body(body)) => println!("reply: {}", String::from_utf8_lossy(&body)),
-        Ok(other) => println!("the service gave no reply: {other:?}"),
-        Err(cause) => println!("{cause}"),
-    }
-
-    // Close whatever happened: without the session's count, an audit says that something may be missing.
-    client.close(Duration::from_secs(15)).await?;
-    let (receipt, verdict) = trip.saved.await?;
-    println!("receipt {receipt}: {verdict:?}");
+    let (reply, receipt) = send(Home::new(home), service, text).await?;
+    println!("{}\nreceipt {}, Proved: {}", String::from_utf8_lossy(&reply), receipt.id, receipt.is_proved());
     Ok(())
 }

@@ -8,6 +8,8 @@
 //! | `driver` | A [`Driver`], which runs any number of clients on one socket and one thread |
 //! | `platform` | Clocks, addresses and storage: all that names an operating system |
 //!
+//! A program needs only [`Reporter::open`], [`Client::open`], [`Client::send`] and [`Client::close`], and their [`Error`].
+//!
 //! # Example
 //!
 //! ```no_run
@@ -18,6 +20,7 @@ mod app;
 mod driver;
 mod platform;
 
+pub use alibi_base::{BadInput, Home};
 pub use alibi_engine::{
     Bureaus, Consent, Event, Flow, Hiding, Offer, Outlook, Profile, Refusal, RestNews, bureau_names, retrying,
 };
@@ -25,6 +28,7 @@ pub use alibi_prover::DEFAULT_MAX_UNPROVED;
 pub use app::forecast::forecast_problem;
 pub use app::handle::{Client, Found, NoReply, Status, Trip, Unfinished};
 pub use app::join::{OldRelays, join, join_anew, join_with};
+pub use app::message::{Error, Message, Receipt};
 pub use app::passphrase;
 pub use app::reporter::{Reporter, Settings, read as read_home_file, write as write_home_file};
 pub use app::town::Town;

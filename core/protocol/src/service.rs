@@ -157,6 +157,31 @@ pub enum Reply {
     Opened(Token),
 }
 
+/// What a [`Failure`] shows of its message.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    /// The service cannot have it, so a reporter may send it again.
+    NotDelivered,
+    Unknown,
+    Delivered,
+}
+
+impl Failure {
+    pub fn fate(&self) -> Fate {
+        match self {
+            Self::Malformed
+            | Self::Unlisted { .. }
+            | Self::UnlistedHere { .. }
+            | Self::Unreachable
+            | Self::UnreachableHere
+            | Self::Busy
+            | Self::NoDirectory => Fate::NotDelivered,
+            Self::NoReply | Self::Unanswered | Self::NotTheInbox | Self::StreamGone => Fate::Unknown,
+            Self::ReplyTooLarge => Fate::Delivered,
+        }
+    }
+}
+
 impl Reply {
     /// The service's own bytes in it.
     pub fn cargo(&self) -> &[u8] {

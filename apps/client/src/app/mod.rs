@@ -4,6 +4,7 @@ mod damage;
 pub mod forecast;
 pub mod handle;
 pub mod join;
+pub mod message;
 pub mod passphrase;
 mod released;
 pub mod reporter;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use alibi_base::{BadInput, codec};
 use alibi_client::{Client, Consent, NoReply, Profile, Refusal, Reporter, Trip, Unfinished};
 use alibi_proof::Verdict;
-use alibi_protocol::service::{Failure, INBOX_STORED, Reply, Request};
+use alibi_protocol::service::{Failure, Fate, INBOX_STORED, Reply, Request};
 use anyhow::{Context, anyhow, bail};
 use serde_json::json;
 
@@ -191,19 +191,11 @@ pub fn tell_unsealed(what: &str, json: &Json) {
     json.note(json!({ "unsealed": notice }));
 }
 
-/// A word for programs, and some for her. `not delivered` is said only if the service cannot have the message, since a reporter may then send it again.
+/// A word for programs, and some for her.
 fn fate(failure: &Failure) -> (&'static str, &'static str) {
-    match failure {
-        Failure::Malformed
-        | Failure::Unlisted { .. }
-        | Failure::UnlistedHere { .. }
-        | Failure::Unreachable
-        | Failure::UnreachableHere
-        | Failure::Busy
-        | Failure::NoDirectory => ("not_delivered", "not delivered"),
-        Failure::NoReply | Failure::Unanswered | Failure::NotTheInbox | Failure::StreamGone => {
-            ("unknown", "the message may have arrived")
-        }
-        Failure::ReplyTooLarge => ("delivered", "delivered, but no reply can be shown"),
+    match failure.fate() {
+        Fate::NotDelivered => ("not_delivered", "not delivered"),
+        Fate::Unknown => ("unknown", "the message may have arrived"),
+        Fate::Delivered => ("delivered", "delivered, but no reply can be shown"),
     }
 }
