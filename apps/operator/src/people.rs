@@ -50,11 +50,10 @@ impl Session {
         names.iter().copied().try_for_each(check_persons_name)?;
         let (network, view) = self.present_keys().await?;
         check_people(&view.roster, names)?;
-        let draws =
-            Vec::from_iter(names.iter().take(DRAWS).map(|_| Contacts {
-                snapshot: view.number(),
-                ..Contacts::sample(view.entries.values(), rand::random())
-            }));
+        let draws = Vec::from_iter(names.iter().take(DRAWS).map(|_| Contacts {
+            snapshot: view.number(),
+            ..Contacts::sample(view.entries.values(), rand::random()).abridged()
+        }));
         if let Some(contacts) = draws.iter().find(|contacts| !contacts.suffice()) {
             let (volunteers, endpoints) = (contacts.volunteers.len(), contacts.bureaus.len());
             bail!(

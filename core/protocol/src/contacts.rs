@@ -90,6 +90,12 @@ impl Contacts {
     /// A relay that sends fewer packets a second may drop part of every plan, so it is named only if others are too few.
     const LEAST_CAPACITY: u32 = 500;
 
+    /// Addresses, a few of which are second ones. At that rate of leaving they last 14 hours less than twice as many.
+    const ABRIDGED_VOLUNTEERS: usize = 12;
+    const ABRIDGED_IPV6: usize = 2;
+    const ABRIDGED_LANDMARKS: usize = 2;
+    const ABRIDGED_BUREAUS: usize = 3;
+
     /// The bureaus share this many places in what a client is sent, but each gets a few however many there are.
     const INSTANCES: usize = 256;
     const FEWEST_OF_A_BUREAU: usize = 3;
@@ -168,6 +174,37 @@ impl Contacts {
         volunteers
     }
 
+    /// The few that an invitation names, so that it fits a QR code however large the network is. She gets the rest as she joins.
+    pub fn abridged(self) -> Self {
+        let is_second =
+            |place: usize| self.volunteers[..place].iter().any(|it| it.0.key == self.volunteers[place].0.key);
+        let (seconds, firsts): (Vec<_>, Vec<_>) = (0..self.volunteers.len()).partition(|&place| is_second(place));
+        let [mut seconds, firsts] =
+            [seconds, firsts].map(|all| Vec::from_iter(all.iter().map(|&it| self.volunteers[it])));
+        seconds.truncate(Self::ABRIDGED_VOLUNTEERS.saturating_sub(firsts.len()).max(Self::ABRIDGED_IPV6));
+        let mut volunteers = far_apart(firsts, Self::ABRIDGED_VOLUNTEERS - seconds.len(), |it| it.1);
+        volunteers.append(&mut seconds);
+        let mut operators = self.operators;
+        operators.retain(|key, _| volunteers.iter().any(|(relay, _)| relay.key == *key));
+        // They are listed in the order of their keys, and no one instance should be in every invitation.
+        let (mut bureaus, draw) = (self.bureaus, volunteers.first().map(|(relay, _)| relay.key));
+        if bureaus.len() > Self::ABRIDGED_BUREAUS {
+            bureaus.sort_by_cached_key(|it| Hash::of("alibi abridged 1", &(draw, it.peer.key)));
+        }
+        let bureaus = far_apart(bureaus, Self::ABRIDGED_BUREAUS, |it| it.place.centre);
+        let landmarks = far_apart(self.landmarks, Self::ABRIDGED_LANDMARKS, |it| it.1);
+        Self { volunteers, landmarks, bureaus, operators, snapshot: self.snapshot }
+    }
+
+    /// Whether they are as many as [`Self::abridged`] leaves, so that the network may have others.
+    pub fn may_be_abridged(&self) -> bool {
+        self.volunteers.len() == Self::ABRIDGED_VOLUNTEERS || self.may_lack_bureaus()
+    }
+
+    pub fn may_lack_bureaus(&self) -> bool {
+        self.bureaus.len() == Self::ABRIDGED_BUREAUS
+    }
+
     /// What an instance sends a client. Of a large bureau she gets instances at even steps in the order of their keys, so
     /// that the one in her slot among those is also in her slot among all. The sender stays, lest she leave it.
     pub fn sent_to(&self, client: &PublicKey, sender: &PublicKey) -> Self {
@@ -214,6 +251,17 @@ impl Contacts {
     pub fn an_address(&self) -> Option<SocketAddr> {
         self.landmarks.iter().chain(&self.volunteers).next().map(|(relay, _)| relay.address)
     }
+}
+
+/// The first half as they were drawn, and then each the farthest from those, so that few policies forbid them all.
+fn far_apart<T>(mut kept: Vec<T>, count: usize, place: impl Fn(&T) -> Point) -> Vec<T> {
+    let mut rest = kept.split_off(if kept.len() > count { count / 2 } else { kept.len() });
+    while kept.len() < count {
+        let gap_m = |one: &T| kept.iter().map(|it| place(it).approx_distance_m(place(one)) as u64).min();
+        let Some(farthest) = (0..rest.len()).rev().max_by_key(|&it| gap_m(&rest[it])) else { break };
+        kept.push(rest.remove(farthest));
+    }
+    kept
 }
 
 #[cfg(test)]

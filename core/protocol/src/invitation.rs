@@ -67,7 +67,49 @@ impl FromStr for Invitation {
 
 #[cfg(test)]
 mod tests {
+    use alibi_base::{Peer, PublicKey};
+    use alibi_proof::{Disc, Point};
+    use alibi_records::DirectoryReplica;
+
     use super::*;
+    use crate::Bureau;
+
+    #[test]
+    fn an_invitation_to_a_large_network_fits_a_qr_code_and_names_hosts_that_lie_apart() {
+        let key = |number: u32| PublicKey(Hash::of("key", &number).0);
+        let peer = |number: u32| Peer { key: key(number), address: ([203, 0, 113, number as u8], 54_321).into() };
+        let second = |number| Peer { address: "[2001:db8::1]:54321".parse().unwrap(), ..peer(number) };
+        let [paris, sydney] = ["48.8566,2.3522", "-33.8688,151.2093"].map(|place| place.parse::<Point>().unwrap());
+        let place = |number: u32| if number % 24 == 23 { sydney } else { paris };
+        let bureau = |it| Bureau { name: format!("bureau-{it}"), peer: peer(it), place: Disc::new(place(it), 20_000) };
+        let all = Contacts {
+            volunteers: (0..24).map(|it| (peer(it), place(it))).chain((0..12).map(|it| (second(it), paris))).collect(),
+            landmarks: (42..48).map(|it| (peer(it), place(it))).collect(),
+            bureaus: (100..200).map(bureau).collect(),
+            operators: (0..24).map(|it| (key(it), u32::MAX - it)).collect(),
+            snapshot: 1 << 24,
+        };
+        let replica = |it| DirectoryReplica { key: key(it), address: peer(it).address, registry: peer(it).address };
+        let network = Network {
+            format: 1,
+            name: "the fenwater cooperative".into(),
+            operator_keys: vec![key(1)],
+            snapshot_keys: vec![key(2), key(3)],
+            log_keys: vec![key(4), key(5)],
+            directory: (6..9).map(replica).collect(),
+            witnesses: None,
+            retired: Vec::new(),
+        };
+        let invite = |contacts| Invitation::new(&Identity::generate(), network.clone(), contacts).to_string();
+        let (long, short) = (invite(all.clone()), invite(all.clone().abridged()));
+        // The bytes in a QR code of version 32 at level L. None holds over 2,953.
+        assert!(short.len() <= 1_952 && long.len() > 2_953, "{} and {}", short.len(), long.len());
+        assert!(long.parse::<Invitation>().is_ok_and(|it| it.contacts == all && !it.contacts.may_be_abridged()));
+        let few = short.parse::<Invitation>().unwrap().contacts;
+        assert!(few.may_be_abridged() && few.volunteers.iter().any(|(relay, _)| relay.address.is_ipv6()));
+        assert!([&few.volunteers, &few.landmarks].iter().all(|relays| relays.iter().any(|it| it.1 == sydney)));
+        assert!(few.bureaus.iter().any(|it| it.place.centre == sydney));
+    }
 
     #[test]
     fn an_invitation_survives_folding_but_not_truncation() {

@@ -4,12 +4,13 @@ use std::fs::File;
 use std::path::PathBuf;
 
 use alibi_base::{BadInput, Home, Identity, PublicKey, files};
+use alibi_engine::Errand;
 use alibi_protocol::{Contacts, Dismissal, Invitation, Redemption};
 use alibi_records::DirectoryKeys;
 use serde::{Deserialize, Serialize};
 
 use super::reporter::{make_folder, read, write};
-use crate::driver::knock;
+use crate::driver::{call, knock};
 use crate::{Hiding, Refusal, Reporter, Settings};
 
 /// Which invitation the home's key was enrolled by. Releases before 0.6.0 did not store it.
@@ -101,10 +102,17 @@ fn make_home(home: Home, invitation: &Invitation, hidden_from: Option<&Hiding>) 
     redeem(&identity, invitation, &invitation.contacts, hidden_from, &(&invitation.network).into())?;
     files::write_toml(&home.network_path(), &invitation.network)?;
     write(&joined_path(&home), &Joined { invitation: invitation.identity().public() })?;
-    let (network, contacts) = (invitation.network.clone(), invitation.contacts.clone().into());
+    let (network, contacts) = (invitation.network.clone(), in_full(invitation, hidden_from, &identity).into());
     let reporter = Reporter { home, identity, network, contacts, settings: Settings::default() };
     reporter.save_contacts()?;
     Ok(reporter)
+}
+
+/// The hosts that an invitation had no room for, before its own. If no bureau names them now, her first command asks again.
+fn in_full(invitation: &Invitation, hidden_from: Option<&Hiding>, identity: &Identity) -> Contacts {
+    let (few, keys) = (&invitation.contacts, (&invitation.network).into());
+    let ask = || call(few, hidden_from, &keys, identity.clone(), Errand::Contacts).ok()?.ok()?;
+    few.may_be_abridged().then(ask).flatten().map_or_else(|| few.clone(), |all| all.before(few))
 }
 
 /// Her own invitation enrols her key again if a restored directory has forgotten it. A newer one only tells her of the

@@ -18,7 +18,7 @@ use crate::platform::address;
 use crate::platform::nat64::Prefix;
 use crate::{Hiding, Refusal};
 use alibi_engine::DriverState;
-use alibi_engine::Knock;
+use alibi_engine::{Errand, Knock};
 
 const PATIENCE: Duration = Duration::from_secs(12);
 
@@ -30,6 +30,17 @@ pub fn knock(
     identity: Identity,
     redemption: Option<Redemption>,
 ) -> anyhow::Result<Result<(), Refusal>> {
+    Ok(call(contacts, hidden_from, keys, identity, redemption.map_or(Errand::None, Errand::Redeem))?.map(drop))
+}
+
+/// The same, with the contacts that it has gone for.
+pub fn call(
+    contacts: &Contacts,
+    hidden_from: Option<&Hiding>,
+    keys: &DirectoryKeys,
+    identity: Identity,
+    errand: Errand,
+) -> anyhow::Result<Result<Option<Contacts>, Refusal>> {
     let relay = contacts.an_address().context("no relay is known; ask for a new invitation")?;
     let lacks_ipv4 = address::source(address::toward(relay)).is_some_and(|source| source.is_ipv6());
     let mut transport = Transport::new(Socket::bind_everywhere(0)?)?;
@@ -39,7 +50,7 @@ pub fn knock(
         identity,
         Arc::new(contacts.clone()),
         hidden_from.cloned(),
-        redemption,
+        errand,
         ipv6_only,
         clock::now() + PATIENCE,
     );
@@ -52,7 +63,7 @@ pub fn knock(
         let due = knock.transmit(now, shared, &mut |packet| transport.push(packet, None, now)).min(wake);
         transport.send(shared);
         if let Some(outcome) = knock.outcome.take() {
-            return Ok(outcome);
+            return Ok(outcome.map(|()| knock.contacts));
         }
         transport.receive(due.at_least_since(now), |link, came, now| {
             if let Came::Udp(datagram) | Came::Tcp(Heard::Datagram(datagram)) = came {

@@ -35,7 +35,7 @@ use crate::platform::store::{Kept, Slot, Store};
 use crate::{Event, Offer, Profile};
 use alibi_engine::{Action, Core, DriverState, Wiring};
 
-pub use self::knocking::knock;
+pub use self::knocking::{call, knock};
 pub use self::timers::ClientId;
 
 /// How often a busy client looks whether the machine has another address.

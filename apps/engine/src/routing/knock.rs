@@ -1,4 +1,4 @@
-//! A single call on any bureau outside her forbidden regions: to redeem an invitation, or to see whether a key is let in.
+//! A single call on any bureau outside her forbidden regions: to redeem an invitation, to see whether a key is let in, or for contacts.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,9 +19,16 @@ use crate::{Hiding, Refusal};
 const STAGGER: Duration = Duration::from_millis(300);
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
 
+#[derive(Clone, Copy)]
+pub enum Errand {
+    None,
+    Redeem(Redemption),
+    Contacts,
+}
+
 pub struct Knock {
     identity: Identity,
-    redemption: Option<Redemption>,
+    errand: Errand,
     dialer: Dialer,
     policy: Policy,
     ipv6_only: bool,
@@ -30,6 +37,8 @@ pub struct Knock {
     /// When it also dials by TCP.
     tcp_at: Option<Stamp>,
     until: Stamp,
+    /// Those that it went for, once a snapshot has vouched for them.
+    pub contacts: Option<Contacts>,
     pub outcome: Option<Result<(), Refusal>>,
 }
 
@@ -38,7 +47,7 @@ impl Knock {
         identity: Identity,
         contacts: Arc<Contacts>,
         hidden_from: Option<Hiding>,
-        redemption: Option<Redemption>,
+        errand: Errand,
         ipv6_only: bool,
         until: Stamp,
     ) -> Self {
@@ -46,7 +55,8 @@ impl Knock {
         let (dialer, circuits) = (Dialer::new(contacts, None, hidden_from, STAGGER), Vec::new());
         Self {
             identity,
-            redemption,
+            errand,
+            contacts: None,
             policy,
             ipv6_only,
             circuits,
@@ -73,12 +83,17 @@ impl Knock {
             circuit.wire.tick(now);
             while let Some(event) = circuit.wire.next_event() {
                 match event {
-                    Event::Ready { .. } if self.redemption.is_none() => self.outcome = Some(Ok(())),
-                    Event::Control(bytes) => {
-                        if let Ok(Down::Redeemed { accepted }) = wire::read(&bytes) {
+                    Event::Ready { .. } if matches!(self.errand, Errand::None) => self.outcome = Some(Ok(())),
+                    Event::Control(bytes) => match (wire::read(&bytes), self.errand) {
+                        (Ok(Down::Redeemed { accepted }), Errand::Redeem(_)) => {
                             self.outcome.get_or_insert(accepted.then_some(()).ok_or(not_enrolled.clone()));
                         }
-                    }
+                        (Ok(Down::VouchedContacts(sent)), Errand::Contacts) => {
+                            self.contacts = sent.check(|head| turn.shared.heads.verify(head));
+                            self.outcome.get_or_insert(Ok(()));
+                        }
+                        _ => {}
+                    },
                     Event::Closed(ending) => {
                         self.dialer.failed(circuit.link(), &circuit.relays, &ending);
                         circuit.role = Role::Gone;
@@ -100,8 +115,13 @@ impl Knock {
                 self.dialer.trouble(self.ipv6_only, now).unwrap_or(Refusal::NoCircuit)
             }));
         } else if let Some(circuit) = open {
-            if let Some(redemption) = self.redemption.filter(|_| turn.reached(self.ask_at)) {
-                circuit.say(&Up::Redeem(redemption), now);
+            let question = match self.errand {
+                Errand::None => None,
+                Errand::Redeem(redemption) => Some(Up::Redeem(redemption)),
+                Errand::Contacts => Some(Up::VouchedContacts),
+            };
+            if let Some(question) = question.filter(|_| turn.reached(self.ask_at)) {
+                circuit.say(&question, now);
                 self.ask_at = turn.after(ANSWER_WAIT + 2 * circuit.rtt());
             }
         } else {

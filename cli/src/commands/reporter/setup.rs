@@ -7,7 +7,7 @@ use std::time::Duration;
 use alibi_base::BadInput;
 use alibi_client::{Bureaus, Client, DEFAULT_MAX_UNPROVED, OldRelays, Outlook, Refusal, Reporter, Settings, Town};
 use alibi_places::{Location, describe, describe_area, locate};
-use alibi_protocol::Invitation;
+use alibi_protocol::{Contacts, Invitation};
 
 use super::way_in::WayIn;
 use super::{HomeArgs, SettingsArgs, doctor};
@@ -78,6 +78,9 @@ pub struct Defaults {
 
 impl Defaults {
     fn given(&self, saved: &Settings) -> Result<Settings, BadInput> {
+        if self.steady && alibi_client::timing(true) != alibi_proof::Timing::Own {
+            return Err(BadInput::new("on this system no proof rests on your machine's clock, so leave out --steady"));
+        }
         Ok(Settings {
             steady: (self.steady || self.no_steady).then_some(self.steady),
             echo: (self.echo || self.no_echo).then_some(self.echo),
@@ -96,17 +99,19 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
         std::io::stdin().take(LONGEST_INVITATION).read_to_string(&mut text).map_err(BadInput::new)?;
     }
     let mut invitation: Invitation = text.parse()?;
-    let known = alibi_client::bureau_names(&invitation.contacts.bureaus);
-    if !are_known(&settings, &known)? {
-        return Err(BadInput::new(Refusal::UnknownBureau { known }).into());
-    }
+    let invited_to = invitation.contacts.clone();
+    check_bureaus(&settings, &invited_to, invited_to.may_lack_bureaus())?;
     let home = asked.defaults.home.home()?;
     let (was_in_use, key) = (home.config_path().exists(), asked.defaults.home.locked_key(&home)?);
     let change = |saved: &Settings| match saved.policy {
         Some(_) => Ok(asked.defaults.given(saved)?.over(saved)),
         None => Ok(settings.clone().over(saved)),
     };
-    let set_up = |reporter: &Reporter| place.clone().map_or(Ok(()), |place| set_position(reporter, place));
+    let set_up = |reporter: &Reporter| {
+        // The home is not complete yet, so the same invitation serves again.
+        check_bureaus(&settings, &reporter.contacts, was_in_use || *reporter.contacts == invited_to)?;
+        place.clone().map_or(Ok(()), |place| set_position(reporter, place))
+    };
     let old_relays = if asked.forget_relays { OldRelays::Forget } else { OldRelays::Keep };
     let mut joined = alibi_client::join_anew(home.clone(), key.clone(), &invitation, old_relays, change, set_up);
     if asked.way_in.turns_to_landmark(&joined, false) {
@@ -126,6 +131,14 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
         writeln!(stdout(), "This home keeps its key, and any receipts that wait in it go with the next command.")?;
     }
     show_position(&reporter)
+}
+
+fn check_bureaus(settings: &Settings, contacts: &Contacts, may_be_others: bool) -> Result<(), BadInput> {
+    let known = alibi_client::bureau_names(&contacts.bureaus);
+    match are_known(settings, &known)? || may_be_others {
+        true => Ok(()),
+        false => Err(BadInput::new(Refusal::UnknownBureau { known })),
+    }
 }
 
 fn are_known(settings: &Settings, known: &[String]) -> Result<bool, BadInput> {
