@@ -72,6 +72,7 @@ pub fn run(asked: Service) -> anyhow::Result<ExitCode> {
         let text = include_str!("node.service").replace("{name}", &name).replace("{folder}", &folder);
         let is_temporary = TEMPORARY.iter().any(|temporary| Path::new(&folder).starts_with(temporary));
         let text = text.replace("{private_tmp}", &(!is_temporary).to_string());
+        let text = text.replace("{program}", program());
         let text = text.replace("{arguments}", &arguments).replace("{stores}", &stores);
         let path = asked.units.join(&file);
         // This replaces a link to a unit in a node's home, and does not write through it.
@@ -81,6 +82,12 @@ pub fn run(asked: Service) -> anyhow::Result<ExitCode> {
         writeln!(stdout(), "{file}")?;
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// The Debian package's if this is that, and otherwise where the manual installs it. Nobody but root can write to either.
+fn program() -> &'static str {
+    const PACKAGED: &str = "/usr/bin/alibi";
+    if std::env::current_exe().is_ok_and(|own| own == Path::new(PACKAGED)) { PACKAGED } else { "/usr/local/bin/alibi" }
 }
 
 /// Refuses a unit that would serve its metrics where the inbox listens, or where an endpoint here lists a service.
