@@ -4,6 +4,7 @@
 mod browser;
 mod bureaus;
 mod certificates;
+mod checker;
 mod collecting;
 #[path = "../common/mod.rs"]
 mod common;
@@ -11,8 +12,10 @@ mod composing;
 mod desk_page;
 mod disownings;
 mod editors;
+mod embedding;
 mod fetching;
 mod handing;
+mod inviting;
 mod link;
 mod loans;
 mod locking;
@@ -20,6 +23,7 @@ mod losses;
 mod model;
 mod outbox;
 mod pages;
+mod ported;
 mod record;
 mod renaming;
 mod round;

@@ -61,7 +61,7 @@ impl Inquiries {
     /// The word that her editors get, if the log has any record of the item. `None` if she must ask again.
     pub async fn word(&self, client: PublicKey, item: ItemTag, first_day: Day) -> Option<Option<SignedWord>> {
         let _place = self.askers.admit(client, item)?;
-        let call = Vouch { client, item, first_day, age: Duration::ZERO, sessions_seen: 0 };
+        let call = Vouch { client, item, first_day, age: Duration::ZERO, sessions_seen: 0, is_nameless: false };
         timeout(WORD_PATIENCE, async { self.census.shards().await?.vouch(call).await }).await.ok()?.ok()
     }
 }
