@@ -34,5 +34,6 @@ pub use app::reporter::{Reporter, Settings, read as read_home_file, write as wri
 pub use app::town::Town;
 pub use app::way_back::find_hosts;
 pub use driver::{ClientId, Driver};
+pub use platform::connections::use_http_proxy;
 pub use platform::standing_counts::StandingCounts;
 pub use platform::steadiness::timing;

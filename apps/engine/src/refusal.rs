@@ -15,7 +15,8 @@ pub enum Refusal {
     UnknownBureau { known: Vec<String> },
     #[error(
         "none of the volunteers' relays that you know answers. This network may be down, or want you to sign in. If it \
-         blocks UDP and TCP alike, try another, such as a phone's hotspot. If none answers there either, `alibi join` \
+         blocks UDP and TCP alike, try another, such as a phone's hotspot, or name its HTTP proxy with \
+         --http-proxy. If none answers there either, `alibi join` \
          with a new invitation finds new ones, and keeps your key. Any in your forbidden regions are not tried"
     )]
     NoRelayAnswers,

@@ -48,6 +48,8 @@ pub struct DriverState {
     pub wirings: Vec<Wiring>,
     /// Whether the driver can make connections. If not, it is never asked for any wiring.
     pub has_tcp: bool,
+    /// Whether it learns of every resend on them. If not, she can only send anyway by one.
+    pub counts_resends: bool,
     pub store_failing: bool,
     /// Names this run of the program to endpoints.
     pub(crate) sender: u64,
@@ -65,6 +67,7 @@ impl DriverState {
             actions: Vec::new(),
             wirings: Vec::new(),
             has_tcp: false,
+            counts_resends: true,
             store_failing: false,
             heads: Heads::new(keys.into()),
         }

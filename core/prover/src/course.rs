@@ -146,10 +146,11 @@ impl Course {
         self.connection.iter_mut().for_each(|connection| connection.report([own, far]));
     }
 
-    /// Over TCP no cell is missing, but a resend costs as a loss does.
+    /// Over TCP no cell is missing, but a resend costs as a loss does, if anything is to be proved.
     pub fn resent(&self) -> Option<LinkLoss> {
         let short = |count: u64| count.try_into().unwrap_or(u32::MAX);
-        self.connection.as_ref().map(|it| LinkLoss { sent: short(it.passed.iter().sum()), lost: short(it.doubted) })
+        let lost = |it: &Connection| if self.anyway { 0 } else { short(it.doubted) };
+        self.connection.as_ref().map(|it| LinkLoss { sent: short(it.passed.iter().sum()), lost: lost(it) })
     }
 
     /// When each reply came that waits for such a report, the oldest first.

@@ -126,7 +126,7 @@ impl InFlight {
     /// Takes its circuit's word on it. Over TCP, times are `None` until a report covers them, or the circuit has closed.
     pub fn settle(&self, course: &Course, wire: &ClientCircuit, outcome: Outcome) -> Option<Settled> {
         assert_eq!(self.under.link, course.link, "a round trip ends on the circuit that it left by");
-        let connection = course.connection.as_ref().filter(|_| outcome.is_ok());
+        let connection = course.connection.as_ref().filter(|_| outcome.is_ok() && !course.is_anyway());
         let outcome = match connection.map(|connection| connection.finding(self.cells)) {
             None | Some(Finding::SentOnce) => outcome,
             Some(Finding::Resent) => Err(Flaw::Lost),

@@ -73,6 +73,46 @@ fn listener() -> TcpListener {
     tcp::listen("127.0.0.1:0".parse().unwrap()).unwrap()
 }
 
+/// Plays an HTTP proxy that gives this answer in two parts, and then the relay itself.
+fn through_proxy(answer: &str) -> Pair {
+    use std::io::{Read, Write};
+    let (proxy, key) = (listener(), Identity::from_seed([1; 32]).public());
+    let relay = Peer { key, address: "192.0.2.1:443".parse().unwrap() };
+    let mut client = End::new(Connection::dial_through(proxy.local_addr().unwrap(), relay).unwrap());
+    let (mut stream, _) = eventually(|| proxy.accept().ok());
+    stream.set_nonblocking(true).unwrap();
+    let mut asked = Vec::new();
+    eventually(|| {
+        client.turn();
+        stream.read_to_end(&mut asked).ok();
+        asked.ends_with(b"\r\n\r\n").then_some(())
+    });
+    assert_eq!(asked, b"CONNECT 192.0.2.1:443 HTTP/1.1\r\nHost: 192.0.2.1:443\r\n\r\n");
+    for part in [&answer[..10], &answer[10..]] {
+        stream.write_all(part.as_bytes()).unwrap();
+        client.turn();
+    }
+    let relays_socket = stream.try_clone().unwrap().into();
+    Pair { client, relay: End::new(Greeter::new(&Identity::from_seed([1; 32])).greet(stream).unwrap()), relays_socket }
+}
+
+#[test]
+fn through_an_http_proxy_every_datagram_is_reported_as_resent_and_a_refusal_ends_the_connection() {
+    let mut pair = through_proxy("HTTP/1.1 200 Connection established\r\nVia: 1.1 hotel\r\n\r\n");
+    pair.until(|pair| pair.client.is_open && pair.relay.is_open);
+    for number in 0..3 {
+        assert!(pair.client.send());
+        pair.until(|pair| pair.relay.datagrams > number as usize);
+        pair.client.report = None;
+        pair.client.pool.ask(pair.client.token);
+        pair.until(|pair| pair.client.report.is_some());
+        assert!(pair.client.report.unwrap()[0].resent.meets(Span { start: number, end: number + 1 }));
+    }
+    let mut refused = through_proxy("HTTP/1.1 403 Forbidden\r\n\r\n");
+    refused.until(|pair| pair.client.has_ended);
+    assert!(!refused.client.is_open);
+}
+
 impl Pair {
     fn dial(expected_seed: u8) -> Self {
         let (listener, key) = (listener(), Identity::from_seed([expected_seed; 32]).public());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use alibi_base::Identity;
 use alibi_net::clock;
-use alibi_net::tcp::{self, Heard};
+use alibi_net::tcp::Heard;
 use alibi_net::udp::Socket;
 use alibi_protocol::{Contacts, Redemption};
 use alibi_records::DirectoryKeys;
@@ -55,7 +55,7 @@ pub fn call(
         clock::now() + PATIENCE,
     );
     let shared = &mut DriverState::new(keys.clone(), StdRng::from_os_rng());
-    shared.has_tcp = tcp::is_carried();
+    transport.connections.offer_to(shared);
     loop {
         let now = clock::now();
         let wake = knock.advance(now, shared);

@@ -13,8 +13,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use alibi_base::{Home, Private, PublicKey, Stamp, codec};
+use alibi_net::clock;
 use alibi_net::udp::{Socket, Waker};
-use alibi_net::{clock, tcp};
 use alibi_onion::LinkId;
 use alibi_proof::{Point, Policy};
 use alibi_records::Network;
@@ -130,9 +130,11 @@ impl Driver {
         let waker = socket.waker()?;
         let (store, kept) = Store::open(folder, move || waker.wake())?;
         let mut shared = DriverState::new(&network, StdRng::from_os_rng());
-        (shared.store_failing, shared.has_tcp) = (true, tcp::is_carried());
+        let transport = Transport::new(socket)?;
+        transport.connections.offer_to(&mut shared);
+        shared.store_failing = true;
         Ok(Self {
-            transport: Transport::new(socket)?,
+            transport,
             shared,
             seats: Vec::new(),
             listeners: HashMap::default(),

@@ -20,7 +20,7 @@ pub struct Transport {
     inbox: Inbox,
     arrivals: Arrivals,
     outbox: Outbox,
-    connections: Connections,
+    pub connections: Connections,
     pub nat64: Nat64,
     pub radio: Radio,
 }

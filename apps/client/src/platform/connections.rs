@@ -2,9 +2,11 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::OnceLock;
 
 use alibi_base::Peer;
-use alibi_net::tcp::{Connection, Heard, Pool, Token, WEB_PORT};
+use alibi_engine::DriverState;
+use alibi_net::tcp::{self, Connection, Heard, Pool, Token, WEB_PORT};
 use alibi_net::udp::Beside;
 use alibi_onion::LinkId;
 use foldhash::HashMap;
@@ -12,8 +14,17 @@ use foldhash::HashMap;
 /// A connection with more than this waiting has failed. To drop a datagram would put her numbering of them out.
 const MOST_WAITING_BYTES: usize = 4 << 20;
 
+static HTTP_PROXY: OnceLock<SocketAddr> = OnceLock::new();
+
+/// Has the clients that this program starts from now on make their connections through an HTTP proxy. They still take UDP
+/// where that works. Only the first call counts.
+pub fn use_http_proxy(proxy: SocketAddr) {
+    HTTP_PROXY.get_or_init(|| proxy);
+}
+
 pub struct Connections {
     pool: Pool,
+    proxy: Option<SocketAddr>,
     lines: HashMap<LinkId, Line>,
     /// Each connection's link id, and whether it is to the relay's own port.
     links: HashMap<Token, (LinkId, bool)>,
@@ -32,7 +43,12 @@ enum Line {
 impl Connections {
     pub fn new() -> io::Result<Self> {
         let (pool, (lines, links, ended)) = (Pool::new()?, Default::default());
-        Ok(Self { pool, lines, links, ended, own_port_serves: false })
+        Ok(Self { pool, proxy: HTTP_PROXY.get().copied(), lines, links, ended, own_port_serves: false })
+    }
+
+    /// Tells the engine what they are good for.
+    pub fn offer_to(&self, shared: &mut DriverState) {
+        (shared.has_tcp, shared.counts_resends) = (tcp::is_carried(), tcp::COUNTS_RESENDS && self.proxy.is_none());
     }
 
     pub fn connect(&mut self, link: LinkId, relay: Peer) {
@@ -40,7 +56,8 @@ impl Connections {
         let own = relay.address.port();
         let ports = [own].into_iter().chain(Some(WEB_PORT).filter(|&web| web != own && !self.own_port_serves));
         let racers = Vec::from_iter(ports.filter_map(|port| {
-            let dialled = Connection::dial(Peer { address: SocketAddr::new(relay.address.ip(), port), ..relay });
+            let relay = Peer { address: SocketAddr::new(relay.address.ip(), port), ..relay };
+            let dialled = self.proxy.map_or_else(|| Connection::dial(relay), |it| Connection::dial_through(it, relay));
             let token = dialled.and_then(|connection| self.pool.add(connection)).ok()?;
             self.links.insert(token, (link, port == own));
             Some(token)

@@ -153,7 +153,7 @@ impl Core {
             leases: Leases::new(recall(kept, Slot::Snapshot).unwrap_or(0)),
             session: None,
             counts: Counts::new(profile.max_unproved, profile.stop_after),
-            waiving: Default::default(),
+            waiving: super::waiving::Waiving::new(shared.counts_resends),
             rests: Vec::new(),
             offers: Offers::default(),
             outbox: Outbox::new(kept),
@@ -241,7 +241,10 @@ impl Core {
         let last = self.counts.last_reason();
         let stopped = self.counts.spent().map(|unproved| Refusal::Stopped { unproved, last });
         let early = self.outbox.is_before_first_day.then_some(Refusal::NotOpened(NotSaved::BeforeFirstDay));
-        stopped.or(early).or_else(|| self.pause.is_on(turn).then_some(Refusal::Paused(last)))
+        stopped
+            .or(early)
+            .or_else(|| self.pause.is_on(turn).then_some(Refusal::Paused(last)))
+            .or_else(|| self.link_bar())
     }
 
     /// Whether relays have just died in a network that is quick, so that a silent route is more likely dead than slow.

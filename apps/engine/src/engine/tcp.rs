@@ -42,7 +42,11 @@ impl Core {
     pub(super) fn mind_connections(&mut self, turn: &mut Turn) {
         match self.way.mind(&self.circuits, turn) {
             Some(Link::Tcp) => self.turn_to_tcp(),
-            Some(Link::Udp) => self.leave_all_gently(turn),
+            Some(Link::Udp) => {
+                self.leave_all_gently(turn);
+                // What she waived for her connection's sake, she can prove again.
+                (!turn.shared.counts_resends).then(|| self.progress.restart());
+            }
             None => {}
         }
         for id in Vec::from_iter(self.circuits.iter().filter(|it| it.link() == Link::Tcp).map(Circuit::id)) {

@@ -4,22 +4,28 @@
 //! until she plans afresh: after a rest, a move or a change of policy. A session has one waiver, so each begins another.
 
 use alibi_proof::{Borders, Disc, Terms, Timings, Waiver};
-use alibi_protocol::advice::{Refusal, least_waiver};
+use alibi_protocol::advice::{Cause, Purpose, Refusal, least_waiver};
+use alibi_records::receipts::Link;
 
 use super::state::Core;
 use crate::Consent;
 use crate::routing::circuit::Proving;
 use crate::turn::Turn;
 
-#[derive(Default)]
 pub struct Waiving {
     /// What circuits are planned and built under.
     pub waived: Waiver,
     /// The anchors and times of the latest probe that was late, since a circuit last passed.
     late: Option<Box<(Vec<Disc>, Timings)>>,
+    /// Whether anything can be proved by TCP.
+    counts_resends: bool,
 }
 
 impl Waiving {
+    pub fn new(counts_resends: bool) -> Self {
+        Self { waived: Waiver::default(), late: None, counts_resends }
+    }
+
     /// Takes a circuit that has failed its probes, or `None` once one has passed.
     pub fn probed(&mut self, late: Option<&Proving>) {
         let anchors = |it: &Proving| Vec::from_iter(it.course.context().context().anchors().map(|anchor| anchor.disc));
@@ -31,9 +37,29 @@ impl Core {
     /// Goes back to what she began with. Plans that were made under more would not prove.
     pub(super) fn waive_afresh(&mut self) {
         let waived = self.profile.waived.within(&self.profile.policy);
-        if std::mem::replace(&mut self.waiving, Waiving { waived, late: None }).waived != self.waiving.waived {
+        let waived = self.link_refusal().and_then(|refusal| self.grown(&waived, &refusal)).unwrap_or(waived);
+        self.waiving.late = None;
+        if std::mem::replace(&mut self.waiving.waived, waived) != self.waiving.waived {
             self.progress.memories.forget_plans();
         }
+    }
+
+    /// What this client waives by itself after a refusal.
+    fn grown(&self, waived: &Waiver, refusal: &Refusal) -> Option<Waiver> {
+        self.profile.waiver_after(waived, refusal).filter(|_| self.profile.item.is_none())
+    }
+
+    /// If nothing can be proved on the way to her entry, and she has not begun by waiving all.
+    fn link_refusal(&self) -> Option<Refusal> {
+        let is_uncounted = !self.waiving.counts_resends && self.way.link() == Link::Tcp;
+        (is_uncounted && !matches!(self.profile.purpose, Purpose::Forecast(_))).then_some(())?;
+        let all = Some(Waiver::of_all(&self.profile.policy)).filter(|all| *all != self.profile.waived)?;
+        Some(Refusal { waiver: Some(all), ..Cause::UncountedResends.into() })
+    }
+
+    /// The same, unless she waives all for it.
+    pub(super) fn link_bar(&self) -> Option<crate::Refusal> {
+        self.link_refusal().filter(|it| self.grown(&self.profile.waived, it).is_none()).map(crate::Refusal::Plan)
     }
 
     /// Takes a refusal that leaves her with no circuit. Returns it, with any waiver that would help, unless she now waives that.
@@ -47,9 +73,10 @@ impl Core {
         if refusal.waiver.is_none() && refusal.cause.wants_a_quicker_way() {
             refusal.waiver = self.waiver_by_probe();
         }
-        let grown = self.profile.waiver_after(&self.waiving.waived, &refusal).filter(|_| self.profile.item.is_none());
+        let grown = self.grown(&self.waiving.waived, &refusal);
+        tracing::debug!(cause = ?refusal.cause, parts = ?grown.as_ref().map(Waiver::parts), "refused, and may waive");
         let Some(waived) = grown else { return Some(refusal) };
-        self.waiving = Waiving { waived, late: None };
+        (self.waiving.waived, self.waiving.late) = (waived, None);
         self.leave_all(turn);
         self.prospects.forget_refusals();
         self.progress.chooser().into_iter().for_each(|chooser| chooser.ask_for_less());

@@ -17,6 +17,7 @@ mod sent;
 mod setup;
 mod way_in;
 
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -68,6 +69,17 @@ pub struct HomeArgs {
     /// A file whose first line is the passphrase of a locked home [default: ask]
     #[arg(long, value_name = "FILE", env = "ALIBI_PASSPHRASE_FILE")]
     passphrase_file: Option<PathBuf>,
+    /// An HTTP proxy to go through, where UDP does not reach the relays. Nothing is proved through it: see --anyway
+    #[arg(long, value_name = "HOST:PORT", env = "ALIBI_HTTP_PROXY", value_parser = find_proxy)]
+    http_proxy: Option<SocketAddr>,
+}
+
+fn find_proxy(typed: &str) -> Result<SocketAddr, BadInput> {
+    if typed.contains('@') {
+        return Err(BadInput::new("Alibi cannot give a proxy a name and password"));
+    }
+    let found = typed.trim_start_matches("http://").trim_end_matches('/').to_socket_addrs().map_err(BadInput::new)?;
+    found.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| BadInput::new("that host has no address"))
 }
 
 #[derive(clap::Args)]
@@ -110,7 +122,9 @@ pub struct SessionArgs {
 }
 
 impl HomeArgs {
+    /// Every command begins with this, so it also settles how the program reaches the network.
     fn home(&self) -> Result<Home, BadInput> {
+        self.http_proxy.into_iter().for_each(alibi_client::use_http_proxy);
         let folder = self.home.clone().or_else(|| Some(std::env::home_dir()?.join(".alibi")));
         folder.map(Home::new).ok_or_else(|| BadInput::new("this user has no home folder; give one with --home"))
     }

@@ -67,6 +67,8 @@ pub enum Cause {
     UnsurveyedEndpoint,
     /// A planner has given her a turn that is some seconds off.
     PlannersBusy,
+    /// She has only TCP, and cannot tell what is resent on it.
+    UncountedResends,
 }
 
 impl Cause {
@@ -84,7 +86,8 @@ impl Cause {
 
     /// Whether no circuit can meet the policy from where she is. A crowd, an outage or a spoiled circuit shows no such thing.
     pub fn rules_out_proof(&self) -> bool {
-        self.wants_a_quicker_way() || matches!(self, Self::ClientInside(_) | Self::TownInside(_) | Self::SameCountry)
+        self.wants_a_quicker_way()
+            || matches!(self, Self::ClientInside(_) | Self::TownInside(_) | Self::SameCountry | Self::UncountedResends)
     }
 
     /// Whether it comes of distances and times, which another site or a smaller policy might mend.
@@ -116,6 +119,7 @@ impl Cause {
             Self::AllStopped => {
                 "restart the command to try them afresh, or tell the operator that more relays are needed"
             }
+            Self::UncountedResends => "try a network that passes UDP",
             Self::UnsteadyEndpoint => "tell the operator",
             Self::UnsurveyedEndpoint => "ask the operator to survey it again",
             Self::Unplaced => "try again shortly, or name your town with `alibi position`",
@@ -216,6 +220,11 @@ impl fmt::Display for Cause {
             Self::OverShare => write!(out, "your requests have had their share of the planners' time"),
             Self::NoIpv6Entry => write!(out, "you have only IPv6, and no relay that could be your entry has it"),
             Self::PlannersBusy => write!(out, "the planners have many requests before yours"),
+            Self::UncountedResends => write!(
+                out,
+                "only TCP reaches the relays, and nothing can be proved by it through an HTTP proxy, or on any system but \
+                 Linux, since its resends go unseen"
+            ),
             Self::NoPlanner => write!(out, "no planner answers, and no earlier plan is left"),
         }
     }

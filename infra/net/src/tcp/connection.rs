@@ -13,6 +13,7 @@ use super::Heard;
 use super::frame::{self, Frame, LONGEST_DATAGRAM, Unread};
 use super::kernel::{Counts, Ledger};
 use super::own;
+use super::tunnel::Tunnel;
 use crate::tls;
 
 /// Each is of up to 4 KiB. A connection that has more waits for the next batch.
@@ -21,6 +22,9 @@ const READS_AT_ONCE: usize = 16;
 pub struct Connection {
     pub(super) socket: Socket,
     tls: rustls::Connection,
+    /// Until an HTTP proxy has agreed, if it goes through one.
+    tunnel: Option<Tunnel>,
+    is_through_proxy: bool,
     /// TLS records that the kernel has not taken.
     unsent: Vec<u8>,
     /// The bytes that it has.
@@ -66,8 +70,18 @@ pub(super) fn socket(like: SocketAddr) -> io::Result<Socket> {
 impl Connection {
     /// Begins to connect. It opens only if the far end holds the relay's key.
     pub fn dial(relay: Peer) -> io::Result<Self> {
-        let socket = socket(relay.address)?;
-        match socket.connect(&relay.address.into()) {
+        Self::dial_at(relay.address, relay)
+    }
+
+    /// The same, through an HTTP proxy. Its kernel resends unseen, so every datagram is then reported as resent.
+    pub fn dial_through(proxy: SocketAddr, relay: Peer) -> io::Result<Self> {
+        let (tunnel, unsent) = (Some(Tunnel::default()), Tunnel::request(relay.address));
+        Ok(Self { tunnel, unsent, is_through_proxy: true, ..Self::dial_at(proxy, relay)? })
+    }
+
+    fn dial_at(address: SocketAddr, relay: Peer) -> io::Result<Self> {
+        let socket = socket(address)?;
+        match socket.connect(&address.into()) {
             Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::INPROGRESS | Errno::WOULDBLOCK)) => {}
             connected => connected?,
         }
@@ -79,6 +93,8 @@ impl Connection {
         Self {
             socket,
             tls,
+            tunnel: None,
+            is_through_proxy: false,
             unsent: Vec::new(),
             written: 0,
             unread: Vec::new(),
@@ -112,14 +128,15 @@ impl Connection {
     }
 
     fn take_records(&mut self) -> io::Result<()> {
-        while self.tls.wants_write() {
+        while self.tunnel.is_none() && self.tls.wants_write() {
             self.tls.write_tls(&mut self.unsent)?;
         }
         Ok(())
     }
 
     fn counts(&self) -> io::Result<Counts> {
-        own::counts(&self.socket, self.written)
+        let counts = own::counts(&self.socket, self.written)?;
+        Ok(if self.is_through_proxy { Counts { resends: self.written as u32, ..counts } } else { counts })
     }
 
     /// Returns whether some bytes must wait.
@@ -162,6 +179,9 @@ impl Connection {
     }
 
     pub(super) fn receive(&mut self, hear: &mut impl FnMut(Heard<'_>)) -> io::Result<()> {
+        if let Some(tunnel) = self.tunnel.as_mut().filter(|_| !self.is_broken) {
+            return tunnel.has_opened(&self.socket).map(|has_opened| _ = self.tunnel.take_if(|_| has_opened));
+        }
         for _ in 0..READS_AT_ONCE {
             match self.tls.read_tls(&mut &self.socket) {
                 _ if self.is_broken => return Err(ErrorKind::BrokenPipe.into()),

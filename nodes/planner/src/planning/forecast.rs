@@ -26,6 +26,8 @@ pub(super) struct Forecaster<'a> {
     her: Whereabouts,
     first: OnceCell<First>,
     own_delays: OwnDelays,
+    /// How her first links are taken, if not as they should turn out.
+    outlook: Option<Outlook>,
 }
 
 /// What a circuit has to spare, in ticks.
@@ -37,7 +39,7 @@ pub(super) struct Spare {
 
 impl<'a> Forecaster<'a> {
     pub fn new(planning: &'a Planning, map: &'a Map, request: &'a Request, her: Whereabouts) -> Self {
-        Self { planning, map, request, her, first: OnceCell::new(), own_delays: OwnDelays::default() }
+        Self { planning, map, request, her, first: OnceCell::new(), own_delays: OwnDelays::default(), outlook: None }
     }
 
     /// One instance of each bureau that is in service, the nearest first.
@@ -59,7 +61,8 @@ impl<'a> Forecaster<'a> {
     }
 
     fn scene<'s>(&self, setting: &'s Setting<'s>) -> Scene<'s> {
-        Scene::from(setting, Outlook::Sure, self.first.get_or_init(|| likely_links(setting)).clone())
+        let links = || self.outlook.map_or_else(|| likely_links(setting), |outlook| setting.first_links(outlook));
+        Scene::from(setting, Outlook::Sure, self.first.get_or_init(links).clone())
     }
 
     /// Looks at the search for one bureau.
@@ -107,15 +110,16 @@ impl<'a> Forecaster<'a> {
     /// The least that she must waive to get a circuit to one of these. She has been refused, so that is more than she has.
     pub fn waiver(&self, bureaus: &[&'a Node], random: &mut impl Rng) -> Option<Waiver> {
         // What she has waived would seem to do, were the estimate more hopeful than her refusal was.
-        let (waived, pinged) = (&self.request.waived, &Request { may_scout: false, ..self.request.clone() });
-        let estimates = [(self.request, LEAST_SLACK), (pinged, LEAST_SLACK), (pinged, SAFE_SLACK)];
-        let (request, least) = estimates.into_iter().find(|&(request, least)| {
-            !Forecaster::new(self.planning, self.map, request, self.her).has_circuit(bureaus, least, random)
+        let Self { planning, map, request, her, .. } = *self;
+        let (waived, sure) = (&request.waived, Some(Outlook::Sure));
+        let estimates = [(None, LEAST_SLACK), (sure, LEAST_SLACK), (sure, SAFE_SLACK)];
+        let (outlook, least) = estimates.into_iter().find(|&(outlook, least)| {
+            !Self { outlook, ..Self::new(planning, map, request, her) }.has_circuit(bureaus, least, random)
         })?;
         let (first, own_delays) = (OnceCell::new(), OwnDelays::default());
         least_waiver(&request.goal.policy, waived, |waiver| {
             let request = &Request { waived: waiver.clone(), ..request.clone() };
-            let trial = Forecaster { request, first: first.clone(), own_delays: own_delays.clone(), ..*self };
+            let trial = Forecaster { request, first: first.clone(), own_delays: own_delays.clone(), outlook, ..*self };
             let works = waiver != waived && trial.has_circuit(bureaus, least, random);
             trial.first.into_inner().map(|its| first.set(its));
             works

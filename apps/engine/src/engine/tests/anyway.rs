@@ -84,6 +84,30 @@ fn a_waiver_that_grows_begins_another_session_and_a_new_policy_starts_from_none(
     assert_eq!(Vec::from_iter(sim.bureau.counts.values().copied()), [1, 1]);
 }
 
+#[test]
+fn by_tcp_whose_resends_go_unseen_she_can_only_send_anyway_until_udp_is_back() {
+    let behind_a_proxy = |anyway| {
+        let mut sim =
+            start("AU CN", Waiver::default(), |profile| (profile.anyway, profile.max_unproved) = (anyway, None));
+        (sim.shared.has_tcp, sim.shared.counts_resends, sim.mtu) = (true, false, 0);
+        sim.restart();
+        sim.load(20, 2.0);
+        sim.run_s(15);
+        sim
+    };
+    let unasked = behind_a_proxy(Consent::None);
+    let names_all = |cause: &Refusal| matches!(cause, Refusal::Plan(it) if it.waiver == Some(waiver("AU CN")));
+    assert!(unasked.payload_cells.is_empty());
+    assert!(unasked.events.iter().any(|(_, it)| matches!(it, Event::Refused { cause, .. } if names_all(cause))));
+
+    let mut sim = behind_a_proxy(Consent::Regions);
+    let verdicts = Vec::from_iter(sim.history().values().map(|trip| trip.verdict()));
+    assert!(verdicts.len() > 20 && verdicts.iter().all(|it| *it == Some(Verdict::Unproved(Reason::SentAnyway))));
+    sim.mtu = usize::MAX;
+    sim.load(120, 2.0);
+    assert!(sim.try_one().is_proved() && signed(&sim).contains(&["AU, CN", ""].map(String::from)));
+}
+
 /// The most of ten round trips that one circuit carried, with nothing left to prove.
 fn most_on_a_circuit(max_unproved: Option<u32>) -> u32 {
     let mut sim = start("CN", waiver("CN"), |profile| profile.max_unproved = max_unproved);
