@@ -86,7 +86,7 @@ impl Core {
     /// The least under which the late probe would have been in time.
     fn waiver_by_probe(&mut self) -> Option<Waiver> {
         let ((anchors, timings), policy) = (*self.waiving.late.take()?, &self.profile.policy);
-        least_waiver(policy, &self.waiving.waived, |waiver| {
+        least_waiver(policy, &self.waiving.waived, anchors[0].centre, |waiver| {
             let rest = policy.without(waiver);
             let is_in_time = |terms: Terms| terms.too_slow(&timings).is_none();
             rest.asks_nothing() || Terms::new(Borders::current(), &rest, &anchors).is_ok_and(is_in_time)

@@ -90,8 +90,13 @@ pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
         let Some(waived) = entered.as_ref().err().and_then(|why| waiver_after(&profile, why)) else {
             break entered.map_err(nothing_sent)?;
         };
-        (profile.waived, profile.bureaus) = (waived, chosen.clone());
-        upload.make_tag(&mut profile, Day::of(SystemTime::now()));
+        // A waiver would begin it again too, and another bureau may need none.
+        if std::mem::replace(&mut profile.bureaus, chosen.clone()) != chosen {
+            upload.begin_elsewhere()?;
+        } else {
+            profile.waived = waived;
+            upload.make_tag(&mut profile, Day::of(SystemTime::now()));
+        }
     };
     json.note(json!({ "waived": profile.waived.if_any() }));
     forecast(&upload, &outlook);

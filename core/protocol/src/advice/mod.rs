@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::forecast::{Chance, Forecast, LastMile};
 pub use self::refusal::{Cause, Refusal};
-pub use self::waiving::{least_waiver, most_kept};
+pub use self::waiving::{least_waiver, put_back};
 
 /// Slack at which about one round trip in a hundred fails.
 pub const GOOD_US: i32 = 2_000;

@@ -1,9 +1,15 @@
 //! Finding the least that a reporter must waive. The planner asks its map, and a client the times of her probes.
 
-use alibi_proof::{Country, Policy, Waiver};
+use std::cmp::Reverse;
+
+use alibi_proof::{Borders, Country, Point, Policy, Waiver};
 
 /// How many other parts are tried as the first that is kept.
 const OTHER_STARTS: usize = 4;
+/// What is untried after so many trials is waived. `--only` may forbid two hundred countries, and would take as many.
+const MOST_TRIALS: usize = 64;
+/// With more countries than this, the furthest are tried first. So the first few trials keep most, and few that are untried would do.
+const FEW_COUNTRIES: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Part {
@@ -13,11 +19,21 @@ enum Part {
 
 /// The smallest waiver that it finds which `works`, and has all that is `waived` already. `None` if even the largest fails.
 ///
-/// It keeps never-twice if it can at any price, since few commands may waive that.
-pub fn least_waiver(policy: &Policy, waived: &Waiver, mut works: impl FnMut(&Waiver) -> bool) -> Option<Waiver> {
+/// It keeps never-twice if it can at any price, since few commands may waive that. She is `near` that point.
+pub fn least_waiver(
+    policy: &Policy,
+    waived: &Waiver,
+    near: Point,
+    mut works: impl FnMut(&Waiver) -> bool,
+) -> Option<Waiver> {
     let rest = policy.without(waived);
     let areas = (!rest.areas.is_empty()).then_some(Part::Areas);
-    let parts = Vec::from_iter(rest.never.iter().copied().map(Part::Country).chain(areas));
+    let (mut countries, borders) = (Vec::from_iter(rest.never.iter().copied()), Borders::current());
+    if countries.len() > FEW_COUNTRIES {
+        let gaps = borders.gaps(near);
+        countries.sort_by_key(|country| Reverse(borders.countries().binary_search(country).ok().map(|it| gaps[it])));
+    }
+    let parts = Vec::from_iter(areas.into_iter().chain(countries.into_iter().map(Part::Country)));
     let keeping = |kept: &[Part], keeps_twice: bool| {
         let mut waiver = Waiver::of_all(policy);
         waiver.never.retain(|country| !kept.contains(&Part::Country(*country)));
@@ -26,13 +42,15 @@ pub fn least_waiver(policy: &Policy, waived: &Waiver, mut works: impl FnMut(&Wai
         waiver
     };
     let keeps_twice = [rest.never_twice, false].into_iter().find(|&keeps| works(&keeping(&[], keeps)))?;
-    Some(keeping(&most_kept(&parts, |kept| works(&keeping(kept, keeps_twice))), keeps_twice))
+    let mut trials = 0..MOST_TRIALS;
+    let kept = most_kept(&parts, |kept| trials.next().is_some() && works(&keeping(kept, keeps_twice)));
+    Some(keeping(&kept, keeps_twice))
 }
 
 /// Some of these that `work` together, and would not with any other. None at all must work.
 ///
 /// One that is kept early may rule out two others, as when it fixes the bureau. So it also starts from some that it left out.
-pub fn most_kept<T: Copy + Eq>(all: &[T], mut work: impl FnMut(&[T]) -> bool) -> Vec<T> {
+fn most_kept<T: Copy + Eq>(all: &[T], mut work: impl FnMut(&[T]) -> bool) -> Vec<T> {
     let mut best = put_back(Vec::new(), all, &mut work);
     let (mut open, left_out) = (all.to_vec(), Vec::from_iter(all.iter().copied().filter(|it| !best.contains(it))));
     if left_out.len() < 2 {
@@ -51,8 +69,8 @@ pub fn most_kept<T: Copy + Eq>(all: &[T], mut work: impl FnMut(&[T]) -> bool) ->
     best
 }
 
-/// It goes by halves, since few of a long list are ever in the way.
-fn put_back<T: Copy>(mut kept: Vec<T>, others: &[T], work: &mut impl FnMut(&[T]) -> bool) -> Vec<T> {
+/// Adds each of the `others` with which those `kept` still `work`. It goes by halves, since few of a long list are ever in the way.
+pub fn put_back<T: Copy>(mut kept: Vec<T>, others: &[T], work: &mut impl FnMut(&[T]) -> bool) -> Vec<T> {
     let mut untried = Vec::from_iter((!others.is_empty()).then_some(others));
     while let Some(some) = untried.pop() {
         match some.split_at(some.len() / 2) {
@@ -72,16 +90,35 @@ mod tests {
         Policy::new(never.split_whitespace().map(|it| it.parse().unwrap()), never_twice)
     }
 
+    fn madrid() -> Point {
+        "40.42,-3.70".parse().unwrap()
+    }
+
     /// Each of the `ways` proves its own policy.
     fn waive(hers: &Policy, waived: &Policy, ways: &[Policy]) -> Option<String> {
         let works = |waiver: &Waiver| ways.iter().any(|way| way.covers(&hers.without(waiver)));
-        least_waiver(hers, &Waiver::of_all(waived), works).map(|waiver| waiver.to_string())
+        least_waiver(hers, &Waiver::of_all(waived), madrid(), works).map(|waiver| waiver.to_string())
     }
 
     #[test]
     fn the_first_country_is_waived_if_it_would_cost_two_others() {
         let ways = [policy("AU RU", false), policy("BY CN RU", false)];
         assert_eq!(waive(&policy("AU BY CN GB RU", false), &Policy::default(), &ways).unwrap(), "AU, GB");
+    }
+
+    #[test]
+    fn of_all_the_worlds_countries_the_far_ones_are_kept_in_few_trials() {
+        let (borders, mut trials) = (Borders::current(), 0);
+        let mut by_gap = Vec::from_iter(borders.gaps(madrid()).iter().zip(borders.countries()).map(|(a, b)| (*a, *b)));
+        by_gap.sort();
+        let near = Waiver::of_all(&Policy::new(by_gap[..100].iter().map(|(_, country)| *country), false));
+        let works = |waiver: &Waiver| {
+            trials += 1;
+            waiver.never.is_superset(&near.never)
+        };
+        let all = Policy::new(borders.countries().iter().copied(), false);
+        assert_eq!(least_waiver(&all, &Waiver::default(), madrid(), works), Some(near));
+        assert!(trials <= MOST_TRIALS + 1);
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use alibi_proof::{Country, Policy, Waiver};
-use alibi_protocol::advice::{Cause, Chance, Forecast, Goal, MOST_HOPS, Purpose, Request, least_waiver, most_kept};
+use alibi_protocol::advice::{Cause, Chance, Forecast, Goal, MOST_HOPS, Purpose, Request, least_waiver, put_back};
 use rand::Rng;
 
 use super::Planning;
@@ -117,7 +117,7 @@ impl<'a> Forecaster<'a> {
             !Self { outlook, ..Self::new(planning, map, request, her) }.has_circuit(bureaus, least, random)
         })?;
         let (first, own_delays) = (OnceCell::new(), OwnDelays::default());
-        least_waiver(&request.goal.policy, waived, |waiver| {
+        least_waiver(&request.goal.policy, waived, her.point, |waiver| {
             let request = &Request { waived: waiver.clone(), ..request.clone() };
             let trial = Forecaster { request, first: first.clone(), own_delays: own_delays.clone(), outlook, ..*self };
             let works = waiver != waived && trial.has_circuit(bureaus, least, random);
@@ -147,7 +147,7 @@ impl<'a> Forecaster<'a> {
     /// Some of her countries without which she would reach one of these, and with any one of which she would not.
     fn in_the_way(&self, bureaus: &[&'a Node]) -> Vec<Country> {
         let goal = &self.request.goal;
-        let reaches = |never: &[Country]| {
+        let mut reaches = |never: &[Country]| {
             let policy = Policy { never: never.iter().copied().collect(), ..goal.policy.clone() };
             let asks_nothing = policy.asks_nothing();
             let request = &Request { goal: Goal { policy, ..goal.clone() }, ..self.request.clone() };
@@ -156,7 +156,7 @@ impl<'a> Forecaster<'a> {
                     .reaches(bureaus)
         };
         let all = Vec::from_iter(goal.policy.never.iter().copied());
-        let kept = if reaches(&[]) { most_kept(&all, reaches) } else { all.clone() };
+        let kept = if reaches(&[]) { put_back(Vec::new(), &all, &mut reaches) } else { all.clone() };
         all.into_iter().filter(|country| !kept.contains(country)).collect()
     }
 }

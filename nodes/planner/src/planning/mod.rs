@@ -130,7 +130,12 @@ impl Planning {
         let may_help = refusal.cause.rules_out_proof()
             || refusal.cause == Cause::TooFewRelays && would_waive
             || matches!(refusal.cause, Cause::EndpointInside(_)) && request.may_redirect;
-        if may_help && (would_waive || advises || is_examined || self.has_time_to_advise(map.now_s())) {
+        let (all, is_new_to_her) = (Waiver::of_all(&request.goal.policy), !request.can_wait);
+        if refusal.cause.rules_out_proof() && all.parts() == request.waived.parts() + 1 {
+            refusal.waiver = Some(all);
+        } else if may_help
+            && (would_waive || advises || is_examined || is_new_to_her && self.has_time_to_advise(map.now_s()))
+        {
             refusal.waiver = self.waiver(map, request, her, random);
         }
         Answer::Refused(refusal)
