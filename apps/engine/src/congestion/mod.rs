@@ -3,7 +3,7 @@
 pub mod backlog;
 pub mod budget;
 pub mod door;
-mod look;
+mod gauge;
 pub mod own_link;
 pub mod pace;
 pub mod pacer;
@@ -11,6 +11,7 @@ pub mod path;
 mod policer;
 pub mod queues;
 mod resends;
+mod search;
 mod size;
 pub mod slack;
 pub mod slowness;

@@ -3,6 +3,8 @@
 //! On average cells leave one `gap` apart. They may run ahead of that by a `lead`, as a *train*, and a pause then makes
 //! up for it. On a link that carries just the average, a train queues for no longer than its lead.
 
+use alibi_onion::LinkId;
+
 /// How many times as fast as the average a train goes, at most.
 pub const TRAIN_SPEED: f64 = 2.25;
 /// A timer may fire this late, and the time is made up.
@@ -23,6 +25,9 @@ pub struct Ticket {
     pub place: u64,
     pub cells: u32,
     pub at_s: f64,
+    /// The pace then, in cells a second, and its circuit.
+    pub rate: f64,
+    pub link: Option<LinkId>,
     /// The place of the first round trip in its train.
     pub train: u64,
     /// Whether it waited for the pacer. A rate that is not used does not rise.
@@ -69,14 +74,14 @@ impl Pacer {
         wait_s
     }
 
-    pub fn take(&mut self, cells: u32, is_bulk: bool, spacing: &Spacing, now_s: f64) -> Ticket {
+    pub fn take(&mut self, cells: u32, spacing: &Spacing, now_s: f64) -> Ticket {
         let was_held = self.is_holding && now_s <= self.due_s + LATE_S + f64::from(2 * cells) * spacing.gap;
         let start_s = (now_s - LATE_S) + self.wait_s(cells, spacing, now_s - LATE_S);
         if start_s > self.next_s + 1e-6 {
             self.train = self.place;
         }
         let ticket =
-            Ticket { place: self.place, cells, at_s: start_s, train: self.train, was_held, is_bulk, is_second: false };
+            Ticket { place: self.place, cells, at_s: start_s, train: self.train, was_held, ..Ticket::default() };
         self.due_s = self.due_s.max(start_s) + f64::from(cells) * spacing.gap;
         self.next_s = start_s + f64::from(cells) * spacing.within(cells);
         (self.place, self.is_holding) = (self.place + u64::from(cells), false);
@@ -89,12 +94,17 @@ impl Pacer {
         self.is_holding = true;
     }
 
-    /// Takes back what is left of a pause of so many seconds.
-    pub fn resume(&mut self, seconds: f64, now_s: f64) {
-        if self.train == self.place {
-            self.due_s = (self.due_s - seconds).max(now_s).min(self.due_s);
-            self.next_s = self.due_s;
-        }
+    pub fn is_holding(&self) -> bool {
+        self.is_holding
+    }
+
+    /// Counts cells that took so much of her link unasked.
+    pub fn owe(&mut self, seconds: f64, now_s: f64) {
+        self.pause(seconds, now_s);
+    }
+
+    pub fn end_train(&mut self) {
+        (self.next_s, self.train) = (self.due_s, self.place);
     }
 
     /// Ends the train, and lets nothing out for so much longer.

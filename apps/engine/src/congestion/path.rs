@@ -1,5 +1,6 @@
 //! What is known of the circuit that carries payload, and the rates and delays that follow from it.
 
+use super::pace::knob;
 use alibi_onion::LinkId;
 use alibi_protocol::advice::queue::{SHED_SHARES, full_load};
 
@@ -70,9 +71,12 @@ impl Path {
     /// For [`Cueing`](alibi_onion::client::Cueing): a cue's life, and the times between questions that ride and that do not.
     ///
     /// Questions ride on pieces for nothing, so they come often, and a cue is dropped only once it has little chance.
-    pub fn cueing_s(&self) -> [f64; 3] {
+    pub fn cueing_s(&self, noise_s: f64) -> [f64; 3] {
         match self.has_pieces {
-            true => [0.6, 0.2, 0.4].map(|share| share * self.first_slack_s.clamp(SLACKS_S[0], 4.0 * SLACKS_S[1])),
+            true => {
+                let spare_s = (self.first_slack_s - knob("NOISE", 1.0) * noise_s).max(self.first_slack_s * knob("FLOOR", 0.3));
+                [knob("LIFE", 0.85), knob("RIDE", 0.25), knob("LONE", 0.75)].map(|share| share * spare_s.clamp(SLACKS_S[0], 4.0 * SLACKS_S[1]))
+            }
             false => [1.0, 0.75, 0.75].map(|share| share * self.cue_s()),
         }
     }
@@ -93,13 +97,13 @@ impl Path {
     }
 
     /// How far a train may run ahead of the rate. A short one shows nothing through jitter, and pieces can afford a long one.
-    pub fn lead_s(&self) -> f64 {
-        (self.room_s() / 2.0).max(3.0 * self.jitter_s * f64::from(self.has_pieces))
+    pub fn lead_s(&self, is_rising: bool) -> f64 {
+        (self.room_s() * if is_rising { 0.5 } else { knob("LEAD2", 0.3) }).max(knob("LEADJ", 3.0) * self.jitter_s * f64::from(self.has_pieces))
     }
 
     /// The shortest queue that is worth a cut. It grows to about four times this before the cut has worked.
     pub fn queue_s(&self) -> f64 {
-        self.room_s() / 12.0 + self.jitter_s / 2.0
+        self.room_s() * knob("QR", 0.15) + self.jitter_s * knob("QJ", 1.0)
     }
 
     /// The least time over which a look's cells leave.

@@ -1,25 +1,42 @@
 //! Telling a link that drops what is too fast, and queues nothing, from one that loses cells at random.
 
+use std::collections::VecDeque;
+
 use super::pacer::Ticket;
 
-/// No link that is worth using loses this share at random, and chance adds no more than so many cells to it.
-pub const RANDOM_SHARE: f64 = 0.12;
-const BY_CHANCE: f64 = 8.0;
-const LEAST_BREAKS: u32 = 5;
-/// Between two losses that are further apart she may have sent nothing, so what got through would be no policer's rate.
+/// No link that is worth using loses this share at random.
+const RANDOM_SHARE: f64 = 0.12;
+/// The cells that chance may add to that, and how often others must get through between them, or it is an outage. The
+/// second of each holds once a policer is known.
+const BY_CHANCE: [f64; 2] = [8.0, 2.0];
+const LEAST_BREAKS: [u32; 2] = [5, 2];
+/// Between two losses that are further apart she may have sent nothing.
 const LONGEST_GAP_S: f64 = 0.5;
-/// How long she stays below a policer's rate, at first and at most.
-const HEEDED_S: [f64; 2] = [30.0, 240.0];
+/// Its bucket lets a burst through, so its rate is taken over up to this long.
+const MEASURED_S: f64 = 2.0;
+/// The share that she takes of that rate.
+const SHARE: f64 = 0.92;
+/// How long she takes to try twice that rate, at first and at most.
+const DOUBLING_S: [f64; 2] = [5.0, 160.0];
 
 #[derive(Debug, Default)]
 pub struct Policer {
-    /// Cells a second, once one has been met.
-    rate: Option<f64>,
-    /// The pacer's place when it was last met.
-    met: u64,
-    heeded_s: f64,
-    until_s: f64,
+    /// When each recent round trip left, and its cells that are known to have arrived.
+    arrived: VecDeque<(f64, u32)>,
     spell: Option<Spell>,
+    known: Option<Known>,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Known {
+    /// Cells a second.
+    rate: f64,
+    /// When it first dropped a cell.
+    since_s: f64,
+    /// When it was last met, and the pacer's place then.
+    met_s: f64,
+    place: u64,
+    doubling_s: f64,
 }
 
 /// The cells from one that was lost to the latest, while they have lost more than the random share.
@@ -33,35 +50,39 @@ struct Spell {
 }
 
 impl Policer {
-    /// Takes a round trip that lost so many cells. Returns a rate just below the policer's if that shows one, and whether that is news.
-    /// A spell that is shorter than `least_s`, or that has few breaks, is an outage.
-    pub fn lost(&mut self, ticket: Ticket, cells: u32, least_s: f64, place: u64, now_s: f64) -> Option<(f64, bool)> {
-        let is_news = ticket.place >= self.met;
-        let earlier = self.spell.filter(|spell| (spell.first.place >= self.met) == is_news);
-        let spell = self.spell.insert(Spell::after(earlier, ticket, cells));
-        let (seconds, through) = (spell.last.at_s - spell.first.at_s, 1.0 - spell.lost / spell.cells());
-        (spell.excess() > BY_CHANCE && seconds >= least_s && spell.breaks >= LEAST_BREAKS).then_some(())?;
-        if is_news {
-            self.heeded_s = self.rate.map_or(HEEDED_S[0], |_| (2.0 * self.heeded_s).min(HEEDED_S[1]));
-            (self.met, self.until_s) = (place, now_s + self.heeded_s);
-        }
-        // Its bucket is empty at each loss, so what got through between two is its rate.
-        Some((
-            *self
-                .rate
-                .insert((1.0 - RANDOM_SHARE / 2.0) * through * (spell.last.place - spell.first.place) as f64 / seconds),
-            is_news,
-        ))
+    pub fn arrived(&mut self, ticket: &Ticket, cells: u32) {
+        while self.arrived.pop_front_if(|(at_s, _)| *at_s < ticket.at_s - 2.0 * MEASURED_S).is_some() {}
+        self.arrived.extend(ticket.is_bulk.then_some((ticket.at_s, cells)));
     }
 
-    /// The most that a rate may rise to. Trains pass a policer, so near its rate only loss can tell.
-    pub fn limit(&mut self, rate: f64, now_s: f64) -> f64 {
-        self.rate.take_if(|policed| rate > 8.0 * *policed);
-        match self.rate {
-            None => f64::INFINITY,
-            Some(policed) if now_s < self.until_s => policed,
-            Some(_) => rate * (1.0 + RANDOM_SHARE / 3.0),
-        }
+    /// Takes a round trip that lost so many cells, when the pacer is at this `place`. Returns a rate just below the
+    /// policer's if that shows one, and whether that is news. A spell that is shorter than `least_s` is an outage.
+    pub fn lost(&mut self, ticket: Ticket, cells: u32, least_s: f64, place: u64, now_s: f64) -> Option<(f64, bool)> {
+        self.known.take_if(|known| ticket.rate > 8.0 * known.rate && ticket.place >= known.place);
+        let met = self.known.map_or(0, |known| known.place);
+        let (is_news, level) = (ticket.place >= met, usize::from(self.known.is_some()));
+        let earlier = self.spell.filter(|spell| (spell.first.place >= met) == is_news);
+        let spell = *self.spell.insert(Spell::after(earlier, ticket, cells));
+        (spell.excess() > BY_CHANCE[level] && spell.breaks >= LEAST_BREAKS[level] && ticket.is_bulk).then_some(())?;
+        // Its bucket is empty at each loss, so what got through between two is its rate.
+        let since_s = self.known.map_or(f64::MAX, |known| known.since_s).min(spell.first.at_s);
+        let span = since_s.max(spell.last.at_s - MEASURED_S)..spell.last.at_s;
+        (span.end - span.start >= least_s).then_some(())?;
+        let through: u32 = self.arrived.iter().filter(|(at_s, _)| span.contains(at_s)).map(|(_, cells)| cells).sum();
+        let rate = SHARE * f64::from(through) / (span.end - span.start);
+        let new = Known { rate, since_s, met_s: now_s, place, doubling_s: DOUBLING_S[0] };
+        self.known = Some(match self.known {
+            None => new,
+            Some(known) if !is_news => Known { rate, since_s, ..known },
+            Some(known) if now_s < known.met_s + MEASURED_S => Known { doubling_s: known.doubling_s, ..new },
+            Some(known) => Known { doubling_s: DOUBLING_S[1].min(4.0 * known.doubling_s), ..new },
+        });
+        Some((rate, is_news))
+    }
+
+    /// The most that a rate may rise to. Trains pass a policer, so only loss can tell if it is still there.
+    pub fn limit(&self, now_s: f64) -> f64 {
+        self.known.map_or(f64::MAX, |it| it.rate.max(1.0) * ((now_s - it.met_s) / it.doubling_s).powi(2).exp2())
     }
 }
 

@@ -31,6 +31,8 @@ const ALIKE: (f32, f32) = (2.0, 0.7);
 const MEAN_TIMES: u32 = 8;
 const JITTER_STEPS: u32 = 32;
 const TELLING_STEPS: u32 = 4;
+/// The times over which the best of them is forgotten.
+const BEST_TIMES: f32 = 1_000.0;
 /// A radio delays neighbouring cells alike, so the steps between closer ones would hide its jitter.
 const STEPS_APART: Duration = Duration::from_millis(20);
 
@@ -46,7 +48,7 @@ pub struct Slack {
     jitter_us: f32,
     steps: u32,
     own_part_us: Option<u32>,
-    /// The mean of what the first stage has to spare.
+    /// The most that the first stage has lately had to spare.
     first_us: Option<f32>,
     /// When a piece last gave a step, and whether the latest is too close to that to give one.
     stepped: Stamp,
@@ -86,7 +88,7 @@ impl Slack {
         if !self.is_surprise(slack_us) {
             let first_us = first_slack_us(course, timings).unwrap_or(slack_us) as f32;
             self.first_us =
-                Some(self.first_us.map_or(first_us, |mean_us| mean_us + (first_us - mean_us) / JITTER_STEPS as f32));
+                Some(self.first_us.map_or(first_us, |best_us| first_us.max(best_us + (first_us - best_us) / BEST_TIMES)));
         }
         Some(slack_us)
     }
@@ -97,7 +99,7 @@ impl Slack {
         self.stepped = if self.is_close { self.stepped } else { now };
     }
 
-    /// What its first stage usually has to spare.
+    /// What its first stage has to spare with no jitter, queue or wait for a cue.
     pub fn first_us(&self) -> u32 {
         self.first_us.unwrap_or(0.0) as u32
     }

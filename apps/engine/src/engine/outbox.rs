@@ -36,6 +36,8 @@ const TOLD_WITHIN: Duration = Duration::from_millis(2_030);
 const GATHER: [Duration; 2] = [Duration::from_millis(1_200), Duration::from_millis(1_600)];
 /// The least of it that the endpoint gets, to have the run saved in a call that it shares.
 const LEEWAY: Duration = Duration::from_millis(250);
+/// A run and its notice each take a cell, so on a slow link an upload's claims gather while so many leave.
+const CELLS_A_RUN: u32 = 100;
 /// How long claims gather while keys wait for them, and fewer than so many runs are on their way.
 const PROMPT: (Duration, usize) = (Duration::from_millis(50), 2);
 /// After a queue packets are scarce, so a run may leave this much later, and she may be told this much later. See `journal/riding.md`.
@@ -173,6 +175,8 @@ pub struct Chance {
     pub rtt: Duration,
     /// The keys of an upload's pieces wait for their receipts.
     pub keys_wait: bool,
+    /// The time between two of its cells.
+    pub gap: Duration,
 }
 
 impl Outbox {
@@ -247,16 +251,17 @@ impl Outbox {
     /// Signs the drafts that are due.
     pub fn sign(&mut self, identity: &Identity, chance: Chance, turn: &mut Turn) {
         let gathering = TOLD_WITHIN.saturating_sub(chance.rtt + LEEWAY).clamp(GATHER[0], GATHER[1]);
+        let prompt = (chance.gap * CELLS_A_RUN).clamp(PROMPT.0, gathering);
         let (gather, riding) = match chance {
             Chance { idle: true, closing, keys_wait, .. } if closing || keys_wait || self.rhythm.awaits_receipts() => {
                 (Duration::ZERO, Duration::ZERO)
             }
             Chance { keys_wait: true, .. } if self.queued.len() + self.flying.len() < PROMPT.1 => {
-                (PROMPT.0, Duration::ZERO)
+                (prompt, Duration::ZERO)
             }
             _ => (gathering, self.rhythm.riding(gathering)),
         };
-        let (urgent_from, turn_began) = (self.urged_at + PROMPT.0, turn.now);
+        let (urgent_from, turn_began) = (self.urged_at + prompt, turn.now);
         let window = |draft: &Draft| {
             // An offer that waited has done its gathering, but a backlog's claims still share one run.
             let gather = if chance.idle { gather.saturating_sub(draft.held) } else { gather };

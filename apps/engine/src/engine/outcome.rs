@@ -121,15 +121,17 @@ impl Core {
         now: Stamp,
     ) {
         let Circuit { proving: Some(proving), health, relays, .. } = &mut self.circuits[id] else { return };
-        let Some(Flight { attempt, ticket, left: Some(left), .. }) = proving.flights.get(&trip) else { return };
-        if attempt.offer.is_piece && outcome.is_ok() {
+        let Some(Flight { attempt, ticket, left: Some(_), .. }) = proving.flights.get(&trip) else { return };
+        let outcome = outcome.map(|timings| slack_us(&proving.course, &timings));
+        if let (true, Ok(Some(spare_us))) = (attempt.offer.is_piece, outcome) {
             health.slack.expect_piece(now);
+            health.piece_timed(trip, spare_us);
         }
         let Some(pace) = self.traffic.pace.lane(ticket.is_second) else { return };
         // Replies leave in order, so it is a download's last ones that her own stop keeps back.
         let is_last_fetch = trip >= proving.last_replied && attempt.offer.request.cargo().is_empty();
-        match outcome.map(|timings| slack_us(&proving.course, &timings)) {
-            Ok(Some(spare_us)) => pace.answered(*ticket, left.first_payload, passage, spare_us, now),
+        match outcome {
+            Ok(Some(spare_us)) => pace.answered(*ticket, passage, spare_us, now),
             Err(Flaw::Lost) if is_last_fetch && self.counts.has_stopped(relays) => {}
             Err(Flaw::Lost) => pace.lost(*ticket, passage, now),
             _ => {}

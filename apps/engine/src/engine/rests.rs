@@ -64,6 +64,17 @@ impl Core {
         else {
             return;
         };
+        // If pieces in doubt turn out to call for a rest, the standby then has its cues.
+        if self.clearance(active, turn.now).is_none() && self.clearance(standby, turn.now).is_some() && active.carries_bulk()
+            && let Some(cueing) = self.traffic.pace.standing_by(turn.now)
+        {
+            let standby = standby.id();
+            self.circuits[standby].wire.keep_cueing(cueing);
+        }
+        let [Some(active), Some(standby)] = [Role::Active, Role::Standby].map(|role| self.circuits.with_role(role))
+        else {
+            return;
+        };
         let [has_us, would_us] = [active, standby].map(|circuit| circuit.health.slack.best_us());
         let (is_roomier, left) = (would_us > 2 * has_us && has_us < AMPLE_US, active.id());
         if (is_roomier || active.health.is_fit() && self.counts.probes_wanted(&active.relays).is_some())

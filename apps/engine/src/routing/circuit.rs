@@ -423,7 +423,10 @@ impl Circuit {
     pub fn mind_queries(&mut self, budget: &mut Budget, turn: &mut Turn) {
         let wanted = self.wire.has_query() && !self.health.is_silent();
         // Bulk can lose so many cells that only its proofs should pay for asking after them.
-        let asks = wanted && if self.carries_bulk() { budget.take(turn) } else { budget.take_for_query(turn) };
+        let asks = match wanted && self.carries_bulk() {
+            true => self.health.queries(self.wire.timeout() / 2, budget, turn),
+            false => wanted && budget.take_for_query(turn),
+        };
         self.wire.hold_queries(!asks);
     }
 

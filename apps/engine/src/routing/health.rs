@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use alibi_base::Stamp;
 use alibi_base::planted::{Fault, planted};
+use alibi_onion::client::Trip;
 use rand::Rng;
 
+use crate::congestion::budget::Budget;
 use crate::congestion::slack::Slack;
 use crate::turn::Turn;
 
@@ -44,6 +46,7 @@ pub struct Health {
     passed: bool,
     /// The slack of the latest time that was late.
     last_miss_us: Option<i32>,
+    last_surprise: Trip,
     /// When it was last fit, and the probes since.
     doubted: Stamp,
     pub probes: u32,
@@ -54,6 +57,7 @@ pub struct Health {
     silence: Option<Silence>,
     heeds_warnings_at: Stamp,
     hail_at: Stamp,
+    queried: Stamp,
     is_hailing: bool,
     /// Whether its entry has answered a ping since its endpoint last did.
     is_entry_heard: bool,
@@ -88,6 +92,7 @@ impl Health {
             score: if on_trial { 0 } else { PASS },
             passed: false,
             last_miss_us: None,
+            last_surprise: 0,
             doubted: now,
             probes: 0,
             probe_at: now,
@@ -96,6 +101,7 @@ impl Health {
             silence: None,
             heeds_warnings_at: now,
             hail_at: now,
+            queried: now,
             is_hailing: false,
             is_entry_heard: false,
             last_heard: now,
@@ -224,6 +230,16 @@ impl Health {
         surprise
     }
 
+    /// Takes the time that an upload's piece had to spare. One that is in time does for a probe, if it left after every
+    /// surprise. A detour of everything has none such.
+    pub fn piece_timed(&mut self, trip: Trip, slack_us: i32) {
+        if self.slack.is_surprise(slack_us) {
+            self.last_surprise = self.last_surprise.max(trip);
+        } else if self.passed && self.score == PASS - 1 && trip > self.last_surprise && slack_us >= 0 && crate::congestion::pace::knob("FIT", 1.0) > 0.0 {
+            self.score = PASS;
+        }
+    }
+
     /// Takes the time that a probe had to spare, or `None` if it came back without one.
     pub fn probed(&mut self, slack_us: Option<i32>, turn: &mut Turn) -> Result<(), TooLate> {
         (self.awaited, self.probe_at) = (false, turn.after(Duration::ZERO));
@@ -265,6 +281,14 @@ impl Health {
             return Err(TooLate { by_us: self.last_miss_us.map_or(0, i32::unsigned_abs), far, queued });
         }
         Ok(())
+    }
+
+    /// Whether bulk may ask after its overdue replies. While none comes, those that fall due within so long share a
+    /// cell, or a burst of losses would use up the budget that a new circuit needs.
+    pub fn queries(&mut self, gathering: Duration, budget: &mut Budget, turn: &mut Turn) -> bool {
+        let asks = (self.queried < self.last_heard || turn.reached(self.queried + gathering)) && budget.take(turn);
+        self.queried = if asks { turn.now } else { self.queried };
+        asks
     }
 
     pub fn is_due(&self, turn: &mut Turn) -> bool {

@@ -79,6 +79,8 @@ pub struct Echo {
     cueing: Option<Cueing>,
     /// When the latest question left.
     asked: Stamp,
+    /// Whether a reply cell has come since.
+    follows: bool,
     stale_cues: u8,
     /// When a question is to leave for the reply cells that have come.
     due: Option<Stamp>,
@@ -91,6 +93,13 @@ pub struct Echo {
     /// The questions before this one were asked before the last timely answer or silence.
     counted: u32,
     is_measured: bool,
+}
+
+pub fn knob(name: &'static str, default: f64) -> f64 {
+    static KNOBS: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
+        std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?))).collect()
+    });
+    KNOBS.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
 }
 
 impl Echo {
@@ -108,6 +117,7 @@ impl Echo {
             bulk: None,
             cueing: None,
             asked: Stamp::default(),
+            follows: false,
             stale_cues: 0,
             due: None,
             answer_by: None,
@@ -151,7 +161,9 @@ impl Echo {
     /// Has a question follow a backward cell that has just come. Cells that are `gap` apart may share one, but for the last.
     /// That one comes with the time for which its question may go unanswered.
     pub fn follow(&mut self, now: Stamp, gap: Duration, reply_cells: usize, last: Option<Duration>) {
+        self.follows = true;
         let by = match self.cueing {
+            Some(cueing) if cueing.riding < cueing.interval => (self.asked + cueing.interval).min(now + cueing.interval.mul_f64(knob("FW", 0.3)).max(cueing.every.mul_f64(1.2))),
             Some(cueing) => self.asked + cueing.interval,
             None if last.is_some() || gap >= self.wait => Stamp::default(),
             None => now + self.wait,
@@ -253,20 +265,20 @@ impl Echo {
             cells += burst;
         }
         // A question in a cell of its own loads her link as much as payload does, so the pace counts it.
-        if cells > 0 && !rides {
+        if cells > 0 && !rides && (self.bulk.is_none() || knob("OWE", 0.0) > 0.0) {
             pacer.owe(now, pacer.gap);
         }
         if needed.is_none() {
             (self.due, self.answer_by) = (None, None);
         }
         let is_cue_due = self.cueing.is_some_and(|it| {
-            if rides { self.asked + it.riding <= now + it.every } else { self.asked + it.interval <= now }
+            if rides { self.asked + it.riding <= now + it.every || self.follows && it.riding < it.interval } else { self.asked + it.interval <= now }
         });
         if cells == 0 && !is_cue_due && self.due.is_none_or(|due| due > now) {
             return None;
         }
         // Where questions are meant to ride, the pace has left no room for one that does not.
-        if !rides && self.cueing.is_some_and(|it| it.riding < it.interval) {
+        if !rides && self.cueing.is_some_and(|it| it.riding < it.interval) && knob("OWE2", 0.0) > 0.0 {
             pacer.owe(now, pacer.gap);
         }
         let number = self.next_number;
@@ -281,7 +293,7 @@ impl Echo {
         self.unanswered = if wants_answer { 0 } else { self.unanswered + 1 };
         (self.next_number, self.ordered) = (number.checked_add(1)?, self.ordered + cells);
         self.answer_by.take_if(|_| wants_answer);
-        (self.due, self.asked) = (self.answer_by, now);
+        (self.due, self.asked, self.follows) = (self.answer_by, now, false);
         let floor = needed.into_iter().chain(self.open.front().map(|open| open.number)).fold(number, u32::min);
         Some(Question { number, floor, wants_answer })
     }

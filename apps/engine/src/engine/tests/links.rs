@@ -11,6 +11,7 @@ use rand::Rng;
 
 use super::sim::{CLIENT, ENDPOINT, LANDMARK, LONG_HAUL, RELAYS, Sim, landmark, place};
 use super::{RTT, TIMINGS, ask_twice};
+use crate::routing::circuit::Role;
 use crate::turn::time as time_of;
 use crate::{Event, Flow, RestNews};
 
@@ -45,6 +46,11 @@ struct Outcome {
     longest_rtt: Duration,
     proved_messages: Vec<u64>,
     rests: u32,
+    /// The milliseconds in which her circuit was unfit, and in which it rested or awaited verdicts.
+    unfit_ms: u32,
+    held_ms: u32,
+    /// The sum of the pace, over each millisecond.
+    paced: f64,
 }
 
 struct Bulk {
@@ -59,6 +65,11 @@ struct Bulk {
     burst_ms: u32,
     /// The relays of each circuit that she has used.
     circuits: BTreeSet<Vec<PublicKey>>,
+}
+
+/// `SEED_SHIFT=100` runs every case here on other seeds.
+fn shifted(seed: u64) -> u64 {
+    seed + std::env::var("SEED_SHIFT").map_or(0, |shift| shift.parse().unwrap())
 }
 
 fn link(mbit: f64) -> Case {
@@ -86,7 +97,7 @@ impl Bulk {
     /// Each relay claims this capacity.
     fn open_with(case: Case, capacity: u32) -> Self {
         let begin = || {
-            let mut sim = Sim::new(case.seed, |profile| {
+            let mut sim = Sim::new(shifted(case.seed), |profile| {
                 (profile.timing, profile.max_unproved) = (case.timing, None);
                 profile.policy = Policy::new([case.never.parse().unwrap()], false);
             });
@@ -109,7 +120,7 @@ impl Bulk {
     /// She is in Madrid, where every middle is a landmark, so her link has the first stage nearly to itself.
     fn by_landmarks(case: Case, last_mile: Duration) -> Self {
         const MADRID: &str = "40.42,-3.70";
-        let mut sim = Sim::new(case.seed, |profile| {
+        let mut sim = Sim::new(shifted(case.seed), |profile| {
             profile.item = Some(alibi_records::receipts::ItemTag([1; 16]));
             (profile.timing, profile.max_unproved, profile.hint) = (case.timing, None, Some(place(MADRID).into()));
         });
@@ -134,7 +145,7 @@ impl Bulk {
     }
 
     fn start(mut sim: Sim, case: Case, rtt: Duration) -> Self {
-        sim.bottleneck = Some(Bottleneck::new(case.limits, case.seed));
+        sim.bottleneck = Some(Bottleneck::new(case.limits, shifted(case.seed)));
         sim.in_order = case.keeps_order.then(Default::default);
         sim.last_mile.1 = Duration::from_secs_f64(case.jitter_ms / 1e3);
         sim.offer_request(Request::Stream { id: 1, step: Step::Open { host: "inbox".into(), port: UPLOAD_PORT } });
@@ -170,6 +181,14 @@ impl Bulk {
         let (end, mut outcome) = (self.sim.now + time, Outcome::default());
         while self.sim.now < end {
             for (_, event) in self.sim.events.drain(..) {
+                if crate::congestion::pace::knob("LOG", 0.0) > 1.0 { match &event { // TEMP
+                    Event::Ended { verdict, timings, cells, tag, .. } => eprintln!("{:.3} end {tag} {cells} {:?} {:?}", self.sim.now.raw_ns as f64 / 1e9, verdict.reason(), timings.map(|it| it.stages[0])), // TEMP
+                    Event::Sent { tag, .. } => eprintln!("{:.3} sent {tag}", self.sim.now.raw_ns as f64 / 1e9), // TEMP
+                    Event::Rest { news: RestNews::Began, .. } => eprintln!("{:.3} REST", self.sim.now.raw_ns as f64 / 1e9), // TEMP
+                    Event::Ready(_) => eprintln!("{:.3} READY", self.sim.now.raw_ns as f64 / 1e9), // TEMP
+                    Event::Blocked(why) => eprintln!("{:.3} BLOCKED {why:?}", self.sim.now.raw_ns as f64 / 1e9), // TEMP
+                    _ => {} // TEMP
+                } } // TEMP
                 match event {
                     Event::Flow(flow) => self.flow = flow,
                     Event::Replied { tag, .. } if self.flying.contains_key(&tag) => {
@@ -200,6 +219,14 @@ impl Bulk {
                 self.flying.insert(tag, (self.flow.piece_cells, size));
                 self.cells += self.flow.piece_cells;
             }
+            let Sim { core, now, .. } = &self.sim;
+            let active = core.circuits.with_role(Role::Active).filter(|it| it.health.is_fit());
+            if crate::congestion::pace::knob("LOG", 0.0) > 2.0 && now.raw_ns / 1_000_000 % 200 == 0 { // TEMP
+                eprintln!("{:.3} STATE {} {:?}", now.raw_ns as f64 / 1e9, self.sim.packet_count, Vec::from_iter(core.circuits.iter().map(|it| (it.role, it.health.is_fit(), it.health.is_silent(), it.wire.in_flight(), it.wire.has_query(), it.wire.has_unsent())))); // TEMP
+            } // TEMP
+            outcome.unfit_ms += u32::from(active.is_none());
+            outcome.held_ms += u32::from(active.is_some_and(|it| core.clearance(it, *now).is_none()));
+            outcome.paced += f64::from(self.flow.cells_per_s);
             self.let_others_send();
             self.sim.run(Duration::from_millis(1));
         }
@@ -524,6 +551,7 @@ fn field() {
         ("wifi", radio(50.0, 1.0, 0.001, 0.1), 20.0, 15),
         ("lossy", radio(50.0, 0.05, 0.005, 0.0), 38.0, 6),
         ("bursts", Case { bursts_per_s: 15.0, ..radio(50.0, 0.05, 0.005, 0.0) }, 11.0, 6),
+        ("policed", radio(300.0, 0.05, 0.0, 0.0).within(|it| it.policer_mbit = Some(2.0)), 38.0, 20),
         ("slow", radio(0.5, 0.05, 0.0, 0.0), 38.0, 40),
         ("dsl", radio(2.0, 0.05, 0.0, 0.0), 20.0, 20),
         ("fast", radio(200.0, 0.05, 0.0, 0.0), 20.0, 4),
@@ -531,22 +559,32 @@ fn field() {
     for (name, case, slack_ms, seconds) in
         rows.into_iter().filter(|row| std::env::var("ROWS").map_or(true, |it| it.split(',').any(|it| it == row.0)))
     {
-        for timing in TIMINGS {
-            let seeds = 20..23;
+        for timing in TIMINGS.into_iter().skip(std::env::var("ECHO").is_ok().into()) {
+            let seeds = 20..20 + std::env::var("SEEDS").map_or(4, |it| it.parse().unwrap());
             let run = |seed| {
                 let mut bulk = Bulk::by_landmarks_with(Case { timing, seed, slack_ms, are_pieces: true, ..case });
                 bulk.sim.downlink_times = 3;
                 let it = bulk.run(Duration::from_secs(seconds));
                 let proved = (it.sent_bytes - it.unproved_bytes) as f64 * 8e-6 / seconds as f64;
+                let mbit = case.limits.policer_mbit.or(case.limits.mbit).unwrap();
                 let (share, unproved) =
-                    (proved / (TCP_SHARE * case.limits.mbit.unwrap()), it.unproved_bytes as f64 / it.sent_bytes as f64);
-                format!("{:3.0}% {:4.1}% {:3} {:2}", 100.0 * share, 100.0 * unproved, it.rests, bulk.circuits.len())
+                    (proved / (TCP_SHARE * mbit), it.unproved_bytes as f64 / it.sent_bytes as f64);
+                let [unfit, held, pace] =
+                    [it.unfit_ms.into(), it.held_ms.into(), it.paced * 1228.0 * 8e-6 / mbit].map(|ms| ms / seconds as f64 / 10.0);
+                [100.0 * share, 100.0 * unproved, it.rests.into(), bulk.circuits.len() as f64, unfit, held, pace]
             };
             let runs = std::thread::scope(|scope| {
                 let threads = Vec::from_iter(seeds.map(|seed| scope.spawn(move || run(seed))));
                 Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
             });
-            println!("{name:11} {:5}| {}", format!("{timing:?}"), runs.join(" | "));
+            let [share, unproved, rests, circuits, unfit, held, pace] =
+                std::array::from_fn(|at| runs.iter().map(|run| run[at]).sum::<f64>() / runs.len() as f64);
+            println!(
+                "{name:10} {:4} {share:4.1}% (least {:2.0}%), {unproved:4.1}% Unproved; {rests:.0} rests, {circuits:.1} circuits; \
+                 unfit {unfit:.1}%, held {held:.1}%, pace {pace:.0}%",
+                format!("{timing:?}"),
+                runs.iter().map(|run| run[0]).fold(f64::MAX, f64::min)
+            );
         }
     }
 }
@@ -586,4 +624,41 @@ fn known_issue_many_stalls_do_not_use_up_a_small_networks_relays() {
     bulk.sim.bureau.routes.truncate(4);
     bulk.run(Duration::from_secs(240));
     assert!(bulk.run(Duration::from_secs(60)).bytes > 0, "a known issue");
+}
+
+// TEMP
+#[test]
+#[ignore = "temp"]
+fn one() {
+    use crate::congestion::pace::knob;
+    let never = ["CN", "SG", "NZ"][knob("never", 0.0) as usize];
+    let timing = TIMINGS[knob("echo", 0.0) as usize];
+    let run = |seed| {
+    let case = Case { never, timing, seed, slack_ms: knob("slack", 15.0), loss: knob("loss", 0.0), jitter_ms: knob("jitter", 0.1), bursts_per_s: knob("bursts", 0.0), keeps_order: knob("order", 0.0) > 0.0,
+        is_down: knob("down", 0.0) > 0.0, are_pieces: knob("pieces", 0.0) > 0.0, ..link(knob("mbit", 10.0)) }
+        .within(|it| (it.policer_mbit, it.stalls_per_s, it.buffer_ms) = (Some(knob("policer", 0.0)).filter(|it| *it > 0.0), knob("stalls", 0.0), knob("buffer", 200.0)));
+    let mut bulk = Bulk::open(case);
+    for _ in 0..knob("endstalls", 0.0) as u32 {
+            for left_ms in (0..400).rev() {
+                bulk.sim.slow = Some((ENDPOINT, left_ms..=left_ms));
+                bulk.run(Duration::from_millis(1));
+            }
+            bulk.run(Duration::from_millis([50, 200, 600][seed as usize % 3]));
+    }
+    bulk.run(Duration::from_secs_f64(knob("wait", 0.0)));
+    if knob("then", 0.0) > 0.0 {
+        bulk.run(Duration::from_secs(3));
+        bulk.case = link(knob("then", 0.0));
+        bulk.sim.bottleneck = Some(Bottleneck::new(bulk.case.limits, 1));
+        bulk.run(Duration::from_secs(3));
+    }
+    let (goodput, unproved) = bulk.measure(knob("s", 10.0) as u64);
+    format!("{goodput:.3} {unproved:.4}")
+    };
+    let seeds = knob("seed", 1.0) as u64..(knob("seed", 1.0) + knob("n", 1.0)) as u64;
+    let runs = std::thread::scope(|scope| {
+        let threads = Vec::from_iter(seeds.map(|seed| scope.spawn(move || run(seed))));
+        Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
+    });
+    println!("{}", runs.join(" | "));
 }

@@ -1,0 +1,169 @@
+//! What the answers on one circuit show of its path.
+//!
+//! Jitter, stalls and others' traffic only ever add time. So cells that got through soon show that the path carries at
+//! least so much, and only the least of many times shows a queue.
+
+use alibi_onion::client::Passage;
+
+use super::pace::knob;
+use super::pacer::Ticket;
+use super::path::Path;
+
+/// A direction's usual delay is the least over one or two such times. The two clocks drift little in that.
+const USUAL_S: f64 = 0.5;
+/// No two times are taken to be closer than this.
+const GRAIN_S: f64 = 0.000_25;
+/// No train is believed while over this share of about so many cells are missing.
+const MOST_MISSING: f64 = 0.2;
+const RECENT_CELLS: f64 = 32.0;
+/// A delay that so many cuts in a row have not drained is not her own queue.
+const VAIN_CUTS: u32 = 3;
+
+#[derive(Debug)]
+pub struct Gauge {
+    /// The circuit's RTT with no queue.
+    base_s: f64,
+    /// The least delays out and back: since `lows_at_s`, and before that.
+    lows: [[f64; 2]; 2],
+    lows_at_s: f64,
+    /// What a round trip's quickest cells usually take beyond those.
+    pub noise_s: f64,
+    train: Train,
+    /// The place after the latest answer's, and how many of the recent cells before that have had none.
+    next_place: Option<u64>,
+    missing: f64,
+    look: Option<Look>,
+    /// The look before, if all of it met a queue.
+    queued: Option<Look>,
+    cuts_in_a_row: u32,
+}
+
+/// What has been answered of one train, out and back.
+#[derive(Debug, Default)]
+struct Train {
+    number: u64,
+    ways: [Option<Run>; 2],
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Run {
+    left_s: f64,
+    came_s: f64,
+    cells: u32,
+}
+
+/// A few answers in a row.
+#[derive(Debug, Clone, Copy)]
+struct Look {
+    first: Ticket,
+    left_s: f64,
+    least_s: [f64; 2],
+    answers: u32,
+    cells: u32,
+    was_held: bool,
+    has_bulk: bool,
+}
+
+pub enum Finding {
+    Calm,
+    Queue(Queue),
+}
+
+/// A queue that has stood through two looks.
+#[derive(Debug, Clone, Copy)]
+pub struct Queue {
+    pub length_s: f64,
+    /// The seconds that it gains in each.
+    pub growth: f64,
+    /// The rate at which cells went into it.
+    pub sent: f64,
+    pub has_bulk: bool,
+}
+
+impl Gauge {
+    pub fn new(path: &Path) -> Self {
+        let (lows, train) = ([[f64::MAX; 2]; 2], Train::default());
+        Self { base_s: path.least_rtt_s, lows, lows_at_s: 0.0, noise_s: path.jitter_s, train, next_place: None, missing: 0.0, look: None, queued: None, cuts_in_a_row: 0 }
+    }
+
+    pub fn has_just_cut(&self) -> bool {
+        self.cuts_in_a_row > 0
+    }
+
+    /// Takes an answer, and returns the cells a second that its train shows the path to carry.
+    ///
+    /// No cell was through before the first had left and taken the usual delay, so this is never more than the truth.
+    pub fn carried(&mut self, ticket: &Ticket, passage: &Passage, path: &Path) -> f64 {
+        if ticket.at_s > self.lows_at_s + USUAL_S.max(path.rtt_s) {
+            (self.lows, self.lows_at_s) = ([[f64::MAX; 2], self.lows[0]], ticket.at_s);
+        }
+        if ticket.train > self.train.number {
+            self.train = Train { number: ticket.train, ..Train::default() };
+        }
+        let skipped = ticket.place as f64 - self.next_place.unwrap_or(ticket.place) as f64;
+        self.missing = (self.missing + skipped.max(-f64::from(ticket.cells))).max(0.0) * (-f64::from(ticket.cells) / RECENT_CELLS).exp();
+        self.next_place = self.next_place.max(Some(ticket.place + u64::from(ticket.cells)));
+        // A policer passes each train that finds its bucket full.
+        let (mut carried, mut noise_s) = (if self.missing < knob("MISS", MOST_MISSING) * RECENT_CELLS { f64::MAX } else { 0.0 }, 0.0);
+        for (way, crossing) in passage.ways.iter().enumerate() {
+            self.lows[0][way] = self.lows[0][way].min(crossing.least_us as f64 / 1e6);
+            let low_s = self.lows[0][way].min(self.lows[1][way]);
+            noise_s += crossing.least_us as f64 / 1e6 - low_s;
+            if ticket.train < self.train.number {
+                carried = 0.0;
+            } else if crossing.arrived == passage.arrived() {
+                let [left_s, came_s] = [crossing.left_us, crossing.came_us].map(|us| us as f64 / 1e6);
+                let run = self.train.ways[way].get_or_insert(Run { left_s, came_s, cells: 0 });
+                (run.left_s, run.came_s) = (run.left_s.min(left_s), run.came_s.max(came_s));
+                run.cells += crossing.arrived;
+                let through_s = run.came_s - run.left_s - low_s;
+                let doubt_s = GRAIN_S + knob("DOUBT", 0.2) * path.jitter_s;
+                carried = carried.min(f64::from(run.cells.saturating_sub(1)) / (through_s.max(0.0) + doubt_s));
+            }
+        }
+        // A stall must not pass for a habit.
+        self.noise_s += (noise_s.min(3.0 * self.noise_s + GRAIN_S) - self.noise_s) / RECENT_CELLS;
+        carried
+    }
+
+    /// Takes an answer, and returns what a look that it ends has found. Cells from before the latest `cut` call for no other.
+    pub fn look(&mut self, ticket: &Ticket, passage: &Passage, path: &Path, cut: u64) -> Option<Finding> {
+        let left_s = passage.ways[0].left_us as f64 / 1e6;
+        let (least_s, first) = ([f64::MAX; 2], *ticket);
+        let new = Look { first, left_s, least_s, answers: 0, cells: 0, was_held: false, has_bulk: false };
+        let look = self.look.get_or_insert(new);
+        look.least_s = [0, 1].map(|way| look.least_s[way].min(passage.ways[way].least_us as f64 / 1e6));
+        (look.answers, look.cells) = (look.answers + 1, look.cells + ticket.cells);
+        (look.was_held, look.has_bulk) = (look.was_held || ticket.was_held, look.has_bulk || ticket.is_bulk);
+        let span_s = left_s - look.left_s + f64::from(ticket.cells) / ticket.rate;
+        let look = self.look.take_if(|look| look.cells >= 3 && span_s >= path.look_s())?;
+
+        self.base_s = self.base_s.min(look.rtt_s());
+        let length_s = look.rtt_s() - self.base_s;
+        // The fewer its times, the further their least may lie above the path's by chance.
+        if length_s <= path.queue_s() + 8.0 / f64::from(look.answers + look.cells) * path.jitter_s {
+            (self.queued, self.cuts_in_a_row) = (None, 0);
+            return Some(Finding::Calm);
+        }
+        (look.first.place >= cut).then_some(())?;
+        let before = self.queued.replace(look).filter(|before| before.left_s < look.left_s)?;
+        let apart_s = look.left_s - before.left_s;
+        let growth = (look.rtt_s() - before.rtt_s()) / apart_s;
+        // Cells that a stall has held come all together.
+        (growth > -0.5).then_some(())?;
+        (self.queued, self.cuts_in_a_row) = (None, self.cuts_in_a_row + 1);
+        if self.cuts_in_a_row > VAIN_CUTS {
+            (self.base_s, self.cuts_in_a_row) = (look.rtt_s(), 0);
+            return None;
+        }
+        let (rate, cells) = (before.first.rate, look.first.place.saturating_sub(before.first.place) as f64);
+        let sent = if before.was_held { rate } else { (cells / apart_s).clamp(rate / 2.0, rate) };
+        Some(Finding::Queue(Queue { length_s, growth, sent, has_bulk: before.has_bulk || look.has_bulk }))
+    }
+}
+
+impl Look {
+    fn rtt_s(&self) -> f64 {
+        self.least_s[0] + self.least_s[1]
+    }
+}

@@ -1,0 +1,52 @@
+//! When cells leave in trains, which show whether the path would carry more.
+//!
+//! Trains follow each other while they raise the rate. On a full link they use up slack, so each *try* that shows nothing
+//! puts the next one off for longer.
+
+use super::pace::knob;
+
+/// A link that has widened is found within this time, or as so many cells leave.
+const LONGEST_LULL_S: f64 = 1.5;
+const LULL_CELLS: f64 = 400.0;
+/// So many tries in a row that show nothing end a search.
+const VAIN_TRIES: u32 = 2;
+
+#[derive(Debug, Default)]
+pub struct Search {
+    /// Those that have begun since the rate last rose well.
+    tries: u32,
+    ends_s: f64,
+    next_s: f64,
+}
+
+impl Search {
+    /// Whether the rate is still rising.
+    pub fn is_on(&self) -> bool {
+        self.tries < VAIN_TRIES
+    }
+
+    pub fn has_trains(&self, now_s: f64) -> bool {
+        self.is_on() || now_s < self.ends_s
+    }
+
+    /// Begins a try if one is due, and returns whether it has. Its answers take so much longer than it lasts.
+    pub fn begins_try(&mut self, lasts_s: f64, answers_s: f64, rate: f64, now_s: f64) -> bool {
+        if now_s < self.next_s {
+            return false;
+        }
+        self.tries += 1;
+        let round_s = lasts_s + answers_s;
+        let lull_s = (f64::from(self.tries).powf(knob("POW", 1.0)) * round_s).min(knob("LULL", LONGEST_LULL_S).max(LULL_CELLS / rate).max(2.0 * round_s));
+        (self.ends_s, self.next_s) = (now_s + lasts_s, now_s + lull_s);
+        true
+    }
+
+    pub fn rose(&mut self) {
+        *self = Self::default();
+    }
+
+    /// Ends the trains, and has the next try wait until then.
+    pub fn put_off(&mut self, until_s: f64) {
+        *self = Self { tries: VAIN_TRIES, ends_s: 0.0, next_s: until_s };
+    }
+}
