@@ -35,6 +35,7 @@ pub struct Gauge {
     look: Option<Look>,
     /// The look before, if all of it met a queue.
     queued: Option<Look>,
+    looks: u32,
     cuts_in_a_row: u32,
 }
 
@@ -83,7 +84,12 @@ pub struct Queue {
 impl Gauge {
     pub fn new(path: &Path) -> Self {
         let (lows, train) = ([[f64::MAX; 2]; 2], Train::default());
-        Self { base_s: path.least_rtt_s, lows, lows_at_s: 0.0, noise_s: path.jitter_s, train, next_place: None, missing: 0.0, look: None, queued: None, cuts_in_a_row: 0 }
+        Self { base_s: path.least_rtt_s, lows, lows_at_s: 0.0, noise_s: path.jitter_s, train, next_place: None, missing: 0.0, look: None, queued: None, looks: 0, cuts_in_a_row: 0 }
+    }
+
+    /// Whether many cells are missing. A policer passes each train that finds its bucket full.
+    pub fn misses_many(&self) -> bool {
+        self.missing > MOST_MISSING * RECENT_CELLS
     }
 
     pub fn has_just_cut(&self) -> bool {
@@ -103,8 +109,7 @@ impl Gauge {
         let skipped = ticket.place as f64 - self.next_place.unwrap_or(ticket.place) as f64;
         self.missing = (self.missing + skipped.max(-f64::from(ticket.cells))).max(0.0) * (-f64::from(ticket.cells) / RECENT_CELLS).exp();
         self.next_place = self.next_place.max(Some(ticket.place + u64::from(ticket.cells)));
-        // A policer passes each train that finds its bucket full.
-        let (mut carried, mut noise_s) = (if self.missing < knob("MISS", MOST_MISSING) * RECENT_CELLS { f64::MAX } else { 0.0 }, 0.0);
+        let (mut carried, mut noise_s) = (f64::MAX, 0.0);
         for (way, crossing) in passage.ways.iter().enumerate() {
             self.lows[0][way] = self.lows[0][way].min(crossing.least_us as f64 / 1e6);
             let low_s = self.lows[0][way].min(self.lows[1][way]);
@@ -117,7 +122,7 @@ impl Gauge {
                 (run.left_s, run.came_s) = (run.left_s.min(left_s), run.came_s.max(came_s));
                 run.cells += crossing.arrived;
                 let through_s = run.came_s - run.left_s - low_s;
-                let doubt_s = GRAIN_S + knob("DOUBT", 0.2) * path.jitter_s;
+                let doubt_s = GRAIN_S + (knob("DOUBT", 0.2) + knob("YOUNG", 2.0) / f64::from(1 + self.looks)) * path.jitter_s;
                 carried = carried.min(f64::from(run.cells.saturating_sub(1)) / (through_s.max(0.0) + doubt_s));
             }
         }
@@ -138,7 +143,7 @@ impl Gauge {
         let span_s = left_s - look.left_s + f64::from(ticket.cells) / ticket.rate;
         let look = self.look.take_if(|look| look.cells >= 3 && span_s >= path.look_s())?;
 
-        self.base_s = self.base_s.min(look.rtt_s());
+        (self.base_s, self.looks) = (self.base_s.min(look.rtt_s()), self.looks.saturating_add(1));
         let length_s = look.rtt_s() - self.base_s;
         // The fewer its times, the further their least may lie above the path's by chance.
         if length_s <= path.queue_s() + 8.0 / f64::from(look.answers + look.cells) * path.jitter_s {

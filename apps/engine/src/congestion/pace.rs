@@ -60,6 +60,8 @@ pub struct Pace {
     /// What the path carried when a rise last met a queue.
     ceiling: f64,
     rose_s: f64,
+    /// The cells since the rate was last confirmed, and the largest share of it that they have shown.
+    seen: (u32, f64),
     answered_cells: u32,
     /// Her recent pieces that were in time, and that were not.
     pieces: [f64; 2],
@@ -214,9 +216,7 @@ impl Pace {
         wire.set_pace(Duration::from_secs_f64(spacing.within(cells).min(0.98 * spacing.gap)));
         let ticket = Ticket { link: self.path.link, rate: self.rate, is_bulk, ..self.pacer.take(cells, &spacing, seconds(now)) };
         self.has_had_bulk |= is_bulk && ticket.was_held;
-        if is_bulk && cells > 1 {
-            self.size.are_pieces = attempt.offer.is_piece;
-        }
+        self.size.are_pieces |= attempt.offer.is_piece && cells > 1;
         ticket
     }
 
@@ -249,7 +249,7 @@ impl Pace {
             if self.search.is_on() { self.spacing(true).train_cells() } else { (rate * self.path.piece_s()) as u32 };
         let piece_cells = self.size.cells().min(in_time.max(2));
         // A stall or a dead relay spoils all that is in flight, so the window has little to spare.
-        let mut flight_s = 1.25 * rtt_s;
+        let mut flight_s = if self.path.has_pieces && self.path.is_echoed { knob("WIN", 2.0) } else { 1.25 } * rtt_s;
         // A search overshoots a policer by a window. While cues keep coming, no reply waits for a cue or an echo.
         if self.search.is_on() && !self.awaits_cues(self.cells_apart) {
             flight_s = flight_s.min(1.25 * least_rtt_s + 3.0 * self.path.cue_s());
@@ -288,7 +288,9 @@ impl Pace {
         }
         let Some((_, gauge)) = self.gauges.iter_mut().find(|(link, _)| Some(*link) == ticket.link) else { return };
         let carried = gauge.carried(&ticket, &passage, &self.path);
-                match gauge.look(&ticket, &passage, &self.path, self.cut) {
+                let (finding, may_rise) = (gauge.look(&ticket, &passage, &self.path, self.cut), !gauge.misses_many());
+        self.confirm(&ticket, carried);
+        match finding {
             Some(Finding::Queue(queue)) => self.back_off(queue, seconds(now)),
             // These left at the earlier rate, so that was not what made the queue.
             Some(Finding::Calm) if ticket.place < self.cut => {
@@ -297,8 +299,22 @@ impl Pace {
                     (self.rate, self.ceiling) = (rate, ceiling);
                 }
             }
-            _ if ticket.was_held && ticket.place >= self.cut && !(self.ceiling > 0.0 && self.is_crowded()) => self.rise(&ticket, carried, seconds(now)),
+            _ if may_rise && ticket.was_held && ticket.place >= self.cut && !(self.ceiling > 0.0 && self.is_crowded()) => self.rise(&ticket, carried, seconds(now)),
             _ => {}
+        }
+    }
+
+    /// Holds the rate to what has lately been seen. Rests and waits for cues drain a queue before it can be seen to stand.
+    fn confirm(&mut self, ticket: &Ticket, carried: f64) {
+        let (cells, best) = &mut self.seen;
+        (*cells, *best) = (*cells + ticket.cells * u32::from(ticket.was_held && ticket.is_bulk), best.max(carried / ticket.rate));
+        if f64::from(*cells) > knob("CONF", 150.0).max(self.rate * knob("CONFS", 0.25)) {
+            let share = std::mem::take(&mut self.seen).1 * knob("CONFX", 1.15);
+            if share < 1.0 {
+                if knob("LOG", 0.0) > 0.0 { eprintln!("{:.3} UNSEEN {share:.2} {:.0}", ticket.at_s, ticket.rate); }
+                self.uncut = None;
+                self.set(self.rate.min(ticket.rate * share.max(0.5)));
+            }
         }
     }
 

@@ -47,6 +47,7 @@ impl Core {
         let sent =
             self.session.as_ref().map_or(0, Session::sent) * if self.traffic.pace.holds_pieces() { 10 } else { 1 };
         let is_affordable = !self.traffic.door.is_limited(turn.now)
+            && !self.traffic.pace.is_too_narrow_to_share()
             && self.progress.chooser.as_ref().is_some_and(|chooser| chooser.affords_standby(turn.now));
         (self.phase == Phase::Open || !self.offers.waiting.is_empty())
             && self.session_bar(turn).is_none()

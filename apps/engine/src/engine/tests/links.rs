@@ -288,8 +288,15 @@ fn under_echo_cues_take_little_of_a_narrow_downlink() {
 
 #[test]
 fn random_loss_does_not_slow_it_and_spoils_little_beside_the_lost_cells() {
-    for (mbit, loss, least_goodput) in [(10.0, 0.005, 0.7), (10.0, 0.02, 0.6), (30.0, 0.005, 0.7), (30.0, 0.02, 0.55)] {
-        Case { loss, ..link(mbit) }.gives(30, least_goodput, 3.3 * loss);
+    for (loss, links) in [(0.005, [(10.0, 0.7), (30.0, 0.7)]), (0.02, [(10.0, 0.6), (30.0, 0.55)])] {
+        // Three cells are lost 3.0 times as often as one. Chance moves that by 0.25 in the shortest run, and by 0.08 in all four.
+        let mut spoiled = 0.0;
+        for ((mbit, least_goodput), is_down) in links.into_iter().flat_map(|link| [(link, false), (link, true)]) {
+            let (goodput, unproved) = Bulk::open(Case { loss, is_down, ..link(mbit) }).measure(30);
+            assert!(goodput >= least_goodput, "{mbit} {loss} {is_down}: {goodput}");
+            spoiled += unproved * mbit / 80.0;
+        }
+        assert!(spoiled <= 3.3 * loss, "{loss}: {spoiled}");
     }
 }
 
@@ -545,6 +552,7 @@ fn field() {
     };
     let rows = [
         ("4g-tight", radio(15.0, 4.0, 0.01, 0.5), 13.0, 30),
+        ("4g-madrid", radio(15.0, 4.0, 0.01, 0.5), 19.0, 30),
         ("4g", radio(15.0, 4.0, 0.01, 0.5), 24.0, 30),
         ("4g-ample", radio(15.0, 4.0, 0.01, 0.5), 35.0, 30),
         ("wifi-tight", radio(50.0, 1.0, 0.001, 0.1), 8.0, 15),
