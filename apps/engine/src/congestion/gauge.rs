@@ -3,6 +3,8 @@
 //! Jitter, stalls and others' traffic only ever add time. So cells that got through soon show that the path carries at
 //! least so much, and only the least of many times shows a queue.
 
+use std::collections::VecDeque;
+
 use alibi_onion::client::Passage;
 
 use super::pace::knob;
@@ -16,6 +18,8 @@ const GRAIN_S: f64 = 0.000_25;
 /// No train is believed while over this share of about so many cells are missing.
 const MOST_MISSING: f64 = 0.2;
 const RECENT_CELLS: f64 = 32.0;
+/// The most answers that are taken together for a train.
+const TRAIN_ANSWERS: usize = 48;
 /// A delay that so many cuts in a row have not drained is not her own queue.
 const VAIN_CUTS: u32 = 3;
 
@@ -28,7 +32,8 @@ pub struct Gauge {
     lows_at_s: f64,
     /// What a round trip's quickest cells usually take beyond those.
     pub noise_s: f64,
-    train: Train,
+    /// The latest answers, the newest first.
+    recent: VecDeque<Passage>,
     /// The place after the latest answer's, and how many of the recent cells before that have had none.
     next_place: Option<u64>,
     missing: f64,
@@ -37,20 +42,6 @@ pub struct Gauge {
     queued: Option<Look>,
     looks: u32,
     cuts_in_a_row: u32,
-}
-
-/// What has been answered of one train, out and back.
-#[derive(Debug, Default)]
-struct Train {
-    number: u64,
-    ways: [Option<Run>; 2],
-}
-
-#[derive(Debug, Clone, Copy)]
-struct Run {
-    left_s: f64,
-    came_s: f64,
-    cells: u32,
 }
 
 /// A few answers in a row.
@@ -83,8 +74,8 @@ pub struct Queue {
 
 impl Gauge {
     pub fn new(path: &Path) -> Self {
-        let (lows, train) = ([[f64::MAX; 2]; 2], Train::default());
-        Self { base_s: path.least_rtt_s, lows, lows_at_s: 0.0, noise_s: path.jitter_s, train, next_place: None, missing: 0.0, look: None, queued: None, looks: 0, cuts_in_a_row: 0 }
+        let (lows, recent) = ([[f64::MAX; 2]; 2], VecDeque::new());
+        Self { base_s: path.least_rtt_s, lows, lows_at_s: 0.0, noise_s: path.jitter_s, recent, next_place: None, missing: 0.0, look: None, queued: None, looks: 0, cuts_in_a_row: 0 }
     }
 
     /// Whether many cells are missing. A policer passes each train that finds its bucket full.
@@ -103,9 +94,8 @@ impl Gauge {
         if ticket.at_s > self.lows_at_s + USUAL_S.max(path.rtt_s) {
             (self.lows, self.lows_at_s) = ([[f64::MAX; 2], self.lows[0]], ticket.at_s);
         }
-        if ticket.train > self.train.number {
-            self.train = Train { number: ticket.train, ..Train::default() };
-        }
+        self.recent.truncate(TRAIN_ANSWERS - 1);
+        self.recent.push_front(*passage);
         let skipped = ticket.place as f64 - self.next_place.unwrap_or(ticket.place) as f64;
         self.missing = (self.missing + skipped.max(-f64::from(ticket.cells))).max(0.0) * (-f64::from(ticket.cells) / RECENT_CELLS).exp();
         self.next_place = self.next_place.max(Some(ticket.place + u64::from(ticket.cells)));
@@ -114,16 +104,15 @@ impl Gauge {
             self.lows[0][way] = self.lows[0][way].min(crossing.least_us as f64 / 1e6);
             let low_s = self.lows[0][way].min(self.lows[1][way]);
             noise_s += crossing.least_us as f64 / 1e6 - low_s;
-            if ticket.train < self.train.number {
-                carried = 0.0;
-            } else if crossing.arrived == passage.arrived() {
-                let [left_s, came_s] = [crossing.left_us, crossing.came_us].map(|us| us as f64 / 1e6);
-                let run = self.train.ways[way].get_or_insert(Run { left_s, came_s, cells: 0 });
-                (run.left_s, run.came_s) = (run.left_s.min(left_s), run.came_s.max(came_s));
-                run.cells += crossing.arrived;
-                let through_s = run.came_s - run.left_s - low_s;
+            if crossing.arrived == passage.arrived() {
                 let doubt_s = GRAIN_S + (knob("DOUBT", 0.2) + knob("YOUNG", 2.0) / f64::from(1 + self.looks)) * path.jitter_s;
-                carried = carried.min(f64::from(run.cells.saturating_sub(1)) / (through_s.max(0.0) + doubt_s));
+                let (mut left_us, mut came_us, mut cells, mut best) = (u64::MAX, 0, 0, 0.0);
+                for earlier in self.recent.iter().map(|it| it.ways[way]) {
+                    (left_us, came_us, cells) = (left_us.min(earlier.left_us), came_us.max(earlier.came_us), cells + earlier.arrived);
+                    let through_s = came_us.wrapping_sub(left_us).cast_signed() as f64 / 1e6 - low_s;
+                    best = f64::max(best, f64::from(cells.saturating_sub(1)) / (through_s.max(0.0) + doubt_s));
+                }
+                carried = carried.min(best);
             }
         }
         // A stall must not pass for a habit.

@@ -193,8 +193,8 @@ impl Pace {
     pub fn allows(&mut self, cells: u32, wire: &mut ClientCircuit, turn: &mut Turn) -> bool {
         let now_s = seconds(turn.now);
         let lasts_s = self.path.look_s().max(f64::from(cells) / self.rate);
-        if self.pacer.is_holding() && self.search.begins_try(lasts_s, 1.25 * self.path.rtt_s, self.rate, now_s) {
-            self.pacer.end_train();
+        if self.pacer.is_holding() {
+            self.search.try_if_due(lasts_s, 1.25 * self.path.rtt_s, self.rate, now_s);
         }
         let has_trains = self.has_trains(now_s);
         // Cells that have gathered for want of a cue must not all leave at a train's speed, so the next train waits for them.
@@ -239,7 +239,7 @@ impl Pace {
     /// that waited would measure nothing, so then only the next one does.
     pub fn yield_to(&mut self, cells: u32, now: Stamp) -> Duration {
         let time_s = f64::from(cells) / self.rate.max(SLOW_LINK);
-        self.pacer.owe(time_s, seconds(now));
+        self.pacer.pause(time_s, seconds(now));
         Duration::from_secs_f64(if self.has_trains(seconds(now)) { 0.0 } else { time_s })
     }
 
@@ -279,7 +279,7 @@ impl Pace {
         self.count(spare_us < 0);
         self.answered_cells = self.answered_cells.saturating_add(ticket.cells);
         self.policer.arrived(&ticket, passage.arrived());
-        if knob("LOG", 0.0) > 3.0 { eprintln!("{:.3} ans {:.3} cells {} spare {spare_us} rate {:.0} train {} second {} slack {:.4} {:.4} life {:.4}", seconds(now), ticket.at_s, ticket.cells, ticket.rate, ticket.train, ticket.is_second, self.path.slack_s, self.path.first_slack_s, self.cueing_s()[0]); }
+        if knob("LOG", 0.0) > 3.0 { eprintln!("{:.3} ans {:.3} cells {} spare {spare_us} rate {:.0} train {} second {} slack {:.4} {:.4} life {:.4}", seconds(now), ticket.at_s, ticket.cells, ticket.rate, 0, ticket.is_second, self.path.slack_s, self.path.first_slack_s, self.cueing_s()[0]); }
         let spare_s = f64::from(spare_us) / 1e6;
         if spare_s < -f64::from(REACH) * self.path.jitter_s {
             self.has_stalled |= ticket.is_bulk;
@@ -309,7 +309,7 @@ impl Pace {
         let (cells, best) = &mut self.seen;
         (*cells, *best) = (*cells + ticket.cells * u32::from(ticket.was_held && ticket.is_bulk), best.max(carried / ticket.rate));
         if f64::from(*cells) > knob("CONF", 150.0).max(self.rate * knob("CONFS", 0.25)) {
-            let share = std::mem::take(&mut self.seen).1 * knob("CONFX", 1.15);
+            let share = std::mem::take(&mut self.seen).1 * knob("CONFX", 1.4);
             if share < 1.0 {
                 if knob("LOG", 0.0) > 0.0 { eprintln!("{:.3} UNSEEN {share:.2} {:.0}", ticket.at_s, ticket.rate); }
                 self.uncut = None;

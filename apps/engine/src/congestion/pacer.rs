@@ -28,8 +28,6 @@ pub struct Ticket {
     /// The pace then, in cells a second, and its circuit.
     pub rate: f64,
     pub link: Option<LinkId>,
-    /// The place of the first round trip in its train.
-    pub train: u64,
     /// Whether it waited for the pacer. A rate that is not used does not rise.
     pub was_held: bool,
     pub is_bulk: bool,
@@ -44,7 +42,6 @@ pub struct Pacer {
     /// When the latest train could go on.
     next_s: f64,
     place: u64,
-    train: u64,
     is_holding: bool,
 }
 
@@ -77,11 +74,8 @@ impl Pacer {
     pub fn take(&mut self, cells: u32, spacing: &Spacing, now_s: f64) -> Ticket {
         let was_held = self.is_holding && now_s <= self.due_s + LATE_S + f64::from(2 * cells) * spacing.gap;
         let start_s = (now_s - LATE_S) + self.wait_s(cells, spacing, now_s - LATE_S);
-        if start_s > self.next_s + 1e-6 {
-            self.train = self.place;
-        }
         let ticket =
-            Ticket { place: self.place, cells, at_s: start_s, train: self.train, was_held, ..Ticket::default() };
+            Ticket { place: self.place, cells, at_s: start_s, was_held, ..Ticket::default() };
         self.due_s = self.due_s.max(start_s) + f64::from(cells) * spacing.gap;
         self.next_s = start_s + f64::from(cells) * spacing.within(cells);
         (self.place, self.is_holding) = (self.place + u64::from(cells), false);
@@ -98,18 +92,9 @@ impl Pacer {
         self.is_holding
     }
 
-    /// Counts cells that took so much of her link unasked.
-    pub fn owe(&mut self, seconds: f64, now_s: f64) {
-        self.pause(seconds, now_s);
-    }
-
-    pub fn end_train(&mut self) {
-        (self.next_s, self.train) = (self.due_s, self.place);
-    }
-
     /// Ends the train, and lets nothing out for so much longer.
     pub fn pause(&mut self, seconds: f64, now_s: f64) {
         self.due_s = self.due_s.max(now_s) + seconds;
-        (self.next_s, self.train) = (self.due_s, self.place);
+        self.next_s = self.due_s;
     }
 }

@@ -29,16 +29,15 @@ impl Search {
         self.is_on() || now_s < self.ends_s
     }
 
-    /// Begins a try if one is due, and returns whether it has. Its answers take so much longer than it lasts.
-    pub fn begins_try(&mut self, lasts_s: f64, answers_s: f64, rate: f64, now_s: f64) -> bool {
+    /// Begins a try if one is due. Its answers take so much longer than it lasts.
+    pub fn try_if_due(&mut self, lasts_s: f64, answers_s: f64, rate: f64, now_s: f64) {
         if now_s < self.next_s {
-            return false;
+            return;
         }
         self.tries += 1;
         let round_s = lasts_s + answers_s;
         let lull_s = (f64::from(self.tries).powf(knob("POW", 1.0)) * round_s).min(knob("LULL", LONGEST_LULL_S).max(LULL_CELLS / rate).max(2.0 * round_s));
         (self.ends_s, self.next_s) = (now_s + lasts_s, now_s + lull_s);
-        true
     }
 
     pub fn rose(&mut self) {
