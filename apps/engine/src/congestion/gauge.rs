@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 
 use alibi_onion::client::Passage;
 
-use super::pace::knob;
 use super::pacer::Ticket;
 use super::path::Path;
 
@@ -75,7 +74,19 @@ pub struct Queue {
 impl Gauge {
     pub fn new(path: &Path) -> Self {
         let (lows, recent) = ([[f64::MAX; 2]; 2], VecDeque::new());
-        Self { base_s: path.least_rtt_s, lows, lows_at_s: 0.0, noise_s: path.jitter_s, recent, next_place: None, missing: 0.0, look: None, queued: None, looks: 0, cuts_in_a_row: 0 }
+        Self {
+            base_s: path.least_rtt_s,
+            lows,
+            lows_at_s: 0.0,
+            noise_s: path.jitter_s,
+            recent,
+            next_place: None,
+            missing: 0.0,
+            look: None,
+            queued: None,
+            looks: 0,
+            cuts_in_a_row: 0,
+        }
     }
 
     /// Whether many cells are missing. A policer passes each train that finds its bucket full.
@@ -87,37 +98,42 @@ impl Gauge {
         self.cuts_in_a_row > 0
     }
 
-    /// Takes an answer, and returns the cells a second that its train shows the path to carry.
+    /// Takes an answer, and returns the cells a second that it and those just before it show the path to carry.
     ///
-    /// No cell was through before the first had left and taken the usual delay, so this is never more than the truth.
+    /// The link cannot have begun on them before the first had left, so this is no more than the truth.
     pub fn carried(&mut self, ticket: &Ticket, passage: &Passage, path: &Path) -> f64 {
         if ticket.at_s > self.lows_at_s + USUAL_S.max(path.rtt_s) {
             (self.lows, self.lows_at_s) = ([[f64::MAX; 2], self.lows[0]], ticket.at_s);
         }
-        self.recent.truncate(TRAIN_ANSWERS - 1);
-        self.recent.push_front(*passage);
-        let skipped = ticket.place as f64 - self.next_place.unwrap_or(ticket.place) as f64;
-        self.missing = (self.missing + skipped.max(-f64::from(ticket.cells))).max(0.0) * (-f64::from(ticket.cells) / RECENT_CELLS).exp();
-        self.next_place = self.next_place.max(Some(ticket.place + u64::from(ticket.cells)));
-        let (mut carried, mut noise_s) = (f64::MAX, 0.0);
-        for (way, crossing) in passage.ways.iter().enumerate() {
-            self.lows[0][way] = self.lows[0][way].min(crossing.least_us as f64 / 1e6);
-            let low_s = self.lows[0][way].min(self.lows[1][way]);
-            noise_s += crossing.least_us as f64 / 1e6 - low_s;
-            if crossing.arrived == passage.arrived() {
-                let doubt_s = GRAIN_S + (knob("DOUBT", 0.2) + knob("YOUNG", 2.0) / f64::from(1 + self.looks)) * path.jitter_s;
-                let (mut left_us, mut came_us, mut cells, mut best) = (u64::MAX, 0, 0, 0.0);
-                for earlier in self.recent.iter().map(|it| it.ways[way]) {
-                    (left_us, came_us, cells) = (left_us.min(earlier.left_us), came_us.max(earlier.came_us), cells + earlier.arrived);
-                    let through_s = came_us.wrapping_sub(left_us).cast_signed() as f64 / 1e6 - low_s;
-                    best = f64::max(best, f64::from(cells.saturating_sub(1)) / (through_s.max(0.0) + doubt_s));
-                }
-                carried = carried.min(best);
-            }
-        }
+        let delays_s = delays_s(passage);
+        self.lows[0] = least(self.lows[0], delays_s);
+        let lows_s = least(self.lows[0], self.lows[1]);
         // A stall must not pass for a habit.
-        self.noise_s += (noise_s.min(3.0 * self.noise_s + GRAIN_S) - self.noise_s) / RECENT_CELLS;
-        carried
+        let noise_s = (delays_s[0] - lows_s[0] + delays_s[1] - lows_s[1]).min(3.0 * self.noise_s + GRAIN_S);
+        self.noise_s += (noise_s - self.noise_s) / RECENT_CELLS;
+
+        let (cells, skipped) =
+            (f64::from(ticket.cells), ticket.place as f64 - self.next_place.unwrap_or(ticket.place) as f64);
+        self.missing = (self.missing + skipped.max(-cells)).max(0.0) * (-cells / RECENT_CELLS).exp();
+        self.next_place = self.next_place.max(Some(ticket.place + u64::from(ticket.cells)));
+
+        self.recent.truncate(if ticket.was_held || ticket.is_bulk { TRAIN_ANSWERS - 1 } else { 1 });
+        self.recent.push_front(*passage);
+        // Until it has had some looks, its least delays may lie well above the path's.
+        let doubt_s = GRAIN_S + (0.1 + 2.0 / (1.0 + f64::from(self.looks))) * path.jitter_s;
+        let longer = (0..2).filter(|&way| passage.ways[way].arrived == passage.arrived());
+        longer.map(|way| self.fastest(way, lows_s[way], doubt_s)).fold(f64::MAX, f64::min)
+    }
+
+    /// The highest rate that the latest few answers show, in one direction.
+    fn fastest(&self, way: usize, low_s: f64, doubt_s: f64) -> f64 {
+        let (mut left_us, mut came_us, mut cells) = (u64::MAX, 0, 0);
+        let rates = self.recent.iter().map(|passage| passage.ways[way]).map(|it| {
+            (left_us, came_us, cells) = (left_us.min(it.left_us), came_us.max(it.came_us), cells + it.arrived);
+            let through_s = came_us.wrapping_sub(left_us).cast_signed() as f64 / 1e6 - low_s;
+            f64::from(cells.saturating_sub(1)) / (through_s.max(0.0) + doubt_s)
+        });
+        rates.fold(0.0, f64::max)
     }
 
     /// Takes an answer, and returns what a look that it ends has found. Cells from before the latest `cut` call for no other.
@@ -126,7 +142,7 @@ impl Gauge {
         let (least_s, first) = ([f64::MAX; 2], *ticket);
         let new = Look { first, left_s, least_s, answers: 0, cells: 0, was_held: false, has_bulk: false };
         let look = self.look.get_or_insert(new);
-        look.least_s = [0, 1].map(|way| look.least_s[way].min(passage.ways[way].least_us as f64 / 1e6));
+        look.least_s = least(look.least_s, delays_s(passage));
         (look.answers, look.cells) = (look.answers + 1, look.cells + ticket.cells);
         (look.was_held, look.has_bulk) = (look.was_held || ticket.was_held, look.has_bulk || ticket.is_bulk);
         let span_s = left_s - look.left_s + f64::from(ticket.cells) / ticket.rate;
@@ -160,4 +176,13 @@ impl Look {
     fn rtt_s(&self) -> f64 {
         self.least_s[0] + self.least_s[1]
     }
+}
+
+/// Of its quickest cells, out and back.
+fn delays_s(passage: &Passage) -> [f64; 2] {
+    passage.ways.map(|way| way.least_us as f64 / 1e6)
+}
+
+fn least(one: [f64; 2], other: [f64; 2]) -> [f64; 2] {
+    [one[0].min(other[0]), one[1].min(other[1])]
 }

@@ -10,6 +10,7 @@ pub mod pacer;
 pub mod path;
 mod policer;
 pub mod queues;
+mod rate;
 mod resends;
 mod search;
 mod size;

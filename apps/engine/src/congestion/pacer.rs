@@ -74,8 +74,7 @@ impl Pacer {
     pub fn take(&mut self, cells: u32, spacing: &Spacing, now_s: f64) -> Ticket {
         let was_held = self.is_holding && now_s <= self.due_s + LATE_S + f64::from(2 * cells) * spacing.gap;
         let start_s = (now_s - LATE_S) + self.wait_s(cells, spacing, now_s - LATE_S);
-        let ticket =
-            Ticket { place: self.place, cells, at_s: start_s, was_held, ..Ticket::default() };
+        let ticket = Ticket { place: self.place, cells, at_s: start_s, was_held, ..Ticket::default() };
         self.due_s = self.due_s.max(start_s) + f64::from(cells) * spacing.gap;
         self.next_s = start_s + f64::from(cells) * spacing.within(cells);
         (self.place, self.is_holding) = (self.place + u64::from(cells), false);

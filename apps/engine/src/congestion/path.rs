@@ -1,6 +1,5 @@
 //! What is known of the circuit that carries payload, and the rates and delays that follow from it.
 
-use super::pace::knob;
 use alibi_onion::LinkId;
 use alibi_protocol::advice::queue::{SHED_SHARES, full_load};
 
@@ -10,6 +9,8 @@ pub const SLOW_LINK: f64 = 45.0;
 const RELAY_SHARES: [f64; 2] = [0.025, 0.9];
 /// Whatever her own slack, queues are kept as if it lay between these. Others at a relay may have less than she.
 const SLACKS_S: [f64; 2] = [0.004, 0.015];
+/// The least and the largest step, as shares of the rate.
+const STEPS: [f64; 2] = [0.02, 0.08];
 /// The longest that a round trip's cells should take to leave, since its answer waits for the last.
 const PIECE_S: f64 = 0.025;
 
@@ -33,6 +34,8 @@ pub struct Path {
     pub is_tcp: bool,
     /// Whether her bulk is an upload's pieces, whose spoiling costs only their bytes.
     pub has_pieces: bool,
+    /// The most that one round trip of her bulk holds.
+    pub piece_cells: u32,
 }
 
 impl Path {
@@ -70,13 +73,11 @@ impl Path {
 
     /// For [`Cueing`](alibi_onion::client::Cueing): a cue's life, and the times between questions that ride and that do not.
     ///
-    /// Questions ride on pieces for nothing, so they come often, and a cue is dropped only once it has little chance.
+    /// Questions ride on pieces for nothing, so they come often. A cue may take what her link's usual `noise_s` leaves.
     pub fn cueing_s(&self, noise_s: f64) -> [f64; 3] {
+        let spare_s = (self.first_slack_s - noise_s).max(0.45 * self.first_slack_s);
         match self.has_pieces {
-            true => {
-                let spare_s = (self.first_slack_s - knob("NOISE", 1.0) * noise_s).max(self.first_slack_s * knob("FLOOR", 0.3));
-                [knob("LIFE", 0.85), knob("RIDE", 0.25), knob("LONE", 0.75)].map(|share| share * spare_s.clamp(SLACKS_S[0], 4.0 * SLACKS_S[1]))
-            }
+            true => [0.85, 0.25, 0.75].map(|share| share * spare_s.clamp(SLACKS_S[0], 4.0 * SLACKS_S[1])),
             false => [1.0, 0.75, 0.75].map(|share| share * self.cue_s()),
         }
     }
@@ -98,12 +99,18 @@ impl Path {
 
     /// How far a train may run ahead of the rate. A short one shows nothing through jitter, and pieces can afford a long one.
     pub fn lead_s(&self, is_rising: bool) -> f64 {
-        (self.room_s() * if is_rising { 0.5 } else { knob("LEAD2", 0.3) }).max(knob("LEADJ", 3.0) * self.jitter_s * f64::from(self.has_pieces))
+        (self.room_s() * if is_rising { 0.5 } else { 0.3 }).max(3.0 * self.jitter_s * f64::from(self.has_pieces))
     }
 
-    /// The shortest queue that is worth a cut. It grows to about four times this before the cut has worked.
+    /// The share by which the rate may pass the path's, until a cut has worked.
+    pub fn step(&self) -> f64 {
+        let harmless = 0.3 * self.room_s() / (self.rtt_s + 2.0 * self.look_s());
+        if self.has_pieces { STEPS[1] } else { harmless.clamp(STEPS[0], STEPS[1]) }
+    }
+
+    /// The shortest queue that is worth a cut.
     pub fn queue_s(&self) -> f64 {
-        self.room_s() * knob("QR", 0.15) + self.jitter_s * knob("QJ", 1.0)
+        0.15 * self.room_s() + self.jitter_s
     }
 
     /// The least time over which a look's cells leave.

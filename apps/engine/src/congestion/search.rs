@@ -3,8 +3,6 @@
 //! Trains follow each other while they raise the rate. On a full link they use up slack, so each *try* that shows nothing
 //! puts the next one off for longer.
 
-use super::pace::knob;
-
 /// A link that has widened is found within this time, or as so many cells leave.
 const LONGEST_LULL_S: f64 = 1.5;
 const LULL_CELLS: f64 = 400.0;
@@ -36,16 +34,12 @@ impl Search {
         }
         self.tries += 1;
         let round_s = lasts_s + answers_s;
-        let lull_s = (f64::from(self.tries).powf(knob("POW", 1.0)) * round_s).min(knob("LULL", LONGEST_LULL_S).max(LULL_CELLS / rate).max(2.0 * round_s));
+        let lull_s = (f64::from(self.tries) * round_s).min(LONGEST_LULL_S.max(LULL_CELLS / rate).max(2.0 * round_s));
         (self.ends_s, self.next_s) = (now_s + lasts_s, now_s + lull_s);
     }
 
-    pub fn rose(&mut self) {
-        *self = Self::default();
-    }
-
-    /// Ends the trains, and has the next try wait until then.
-    pub fn put_off(&mut self, until_s: f64) {
-        *self = Self { tries: VAIN_TRIES, ends_s: 0.0, next_s: until_s };
+    /// One with no trains until then.
+    pub fn put_off(until_s: f64) -> Self {
+        Self { tries: VAIN_TRIES, ends_s: 0.0, next_s: until_s }
     }
 }

@@ -51,7 +51,7 @@ impl Size {
     pub fn cells(&self) -> u32 {
         if self.are_pieces {
             // What loss spoils then equals what heads and receipts take, which makes their sum least.
-            let best = (super::pace::knob("HEAD", PIECE_OVERHEAD_CELLS) * self.cells / self.lost).sqrt();
+            let best = (PIECE_OVERHEAD_CELLS * self.cells / self.lost).sqrt();
             return (best as u32).clamp(2, MOST_CELLS);
         }
         let affordable = (SPOILED_SHARE * self.cells / self.lost - 1.0) as u32;

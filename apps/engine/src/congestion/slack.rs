@@ -87,8 +87,9 @@ impl Slack {
         }
         if !self.is_surprise(slack_us) {
             let first_us = first_slack_us(course, timings).unwrap_or(slack_us) as f32;
-            self.first_us =
-                Some(self.first_us.map_or(first_us, |best_us| first_us.max(best_us + (first_us - best_us) / BEST_TIMES)));
+            self.first_us = Some(
+                self.first_us.map_or(first_us, |best_us| first_us.max(best_us + (first_us - best_us) / BEST_TIMES)),
+            );
         }
         Some(slack_us)
     }

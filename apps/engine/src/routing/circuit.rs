@@ -354,7 +354,7 @@ impl Circuit {
             cell_bytes: proving.course.chunk_bytes() as u32,
             is_tcp: self.link() == Link::Tcp,
             is_echoed,
-            has_pieces: false,
+            ..Path::default()
         })
     }
 

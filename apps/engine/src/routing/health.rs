@@ -235,7 +235,7 @@ impl Health {
     pub fn piece_timed(&mut self, trip: Trip, slack_us: i32) {
         if self.slack.is_surprise(slack_us) {
             self.last_surprise = self.last_surprise.max(trip);
-        } else if self.passed && self.score == PASS - 1 && trip > self.last_surprise && slack_us >= 0 && crate::congestion::pace::knob("FIT", 1.0) > 0.0 {
+        } else if self.passed && self.score == PASS - 1 && trip > self.last_surprise && slack_us >= 0 {
             self.score = PASS;
         }
     }

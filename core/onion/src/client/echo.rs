@@ -95,11 +95,11 @@ pub struct Echo {
     is_measured: bool,
 }
 
-pub fn knob(name: &'static str, default: f64) -> f64 {
-    static KNOBS: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?))).collect()
-    });
-    KNOBS.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
+impl Cueing {
+    /// Whether they are for an upload's pieces, on which questions ride more often than they would go alone.
+    fn rides_often(&self) -> bool {
+        self.riding < self.interval
+    }
 }
 
 impl Echo {
@@ -163,7 +163,8 @@ impl Echo {
     pub fn follow(&mut self, now: Stamp, gap: Duration, reply_cells: usize, last: Option<Duration>) {
         self.follows = true;
         let by = match self.cueing {
-            Some(cueing) if cueing.riding < cueing.interval => (self.asked + cueing.interval).min(now + cueing.interval.mul_f64(knob("FW", 0.3)).max(cueing.every.mul_f64(1.2))),
+            // It waits only for the next request cell.
+            Some(it) if it.rides_often() => (self.asked + it.interval).min(now + it.riding.max(it.every * 6 / 5)),
             Some(cueing) => self.asked + cueing.interval,
             None if last.is_some() || gap >= self.wait => Stamp::default(),
             None => now + self.wait,
@@ -264,22 +265,22 @@ impl Echo {
             }
             cells += burst;
         }
-        // A question in a cell of its own loads her link as much as payload does, so the pace counts it.
-        if cells > 0 && !rides && (self.bulk.is_none() || knob("OWE", 0.0) > 0.0) {
+        // A question in a cell of its own loads her link as much as a message does. Bulk's rate is measured with them.
+        if cells > 0 && !rides && self.bulk.is_none() {
             pacer.owe(now, pacer.gap);
         }
         if needed.is_none() {
             (self.due, self.answer_by) = (None, None);
         }
         let is_cue_due = self.cueing.is_some_and(|it| {
-            if rides { self.asked + it.riding <= now + it.every || self.follows && it.riding < it.interval } else { self.asked + it.interval <= now }
+            if rides {
+                self.asked + it.riding <= now + it.every || self.follows && it.rides_often()
+            } else {
+                self.asked + it.interval <= now
+            }
         });
         if cells == 0 && !is_cue_due && self.due.is_none_or(|due| due > now) {
             return None;
-        }
-        // Where questions are meant to ride, the pace has left no room for one that does not.
-        if !rides && self.cueing.is_some_and(|it| it.riding < it.interval) && knob("OWE2", 0.0) > 0.0 {
-            pacer.owe(now, pacer.gap);
         }
         let number = self.next_number;
         let wants_answer = rides

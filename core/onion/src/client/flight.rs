@@ -12,7 +12,7 @@ use alibi_proof::{LONGEST_PAIR_US, Timing, Timings};
 
 use super::echo::Echo;
 use super::pairs::{Arrival, Departure, Pairs};
-use super::passage::Crossing;
+use super::passage::{Crossing, Passage};
 use super::{Event, Flaw, Trip};
 use crate::frame::{Frame, Held};
 use crate::message::{Assembly, Chunk, Chunks, chunk_count};
@@ -267,7 +267,7 @@ impl Flight {
         // Any reply shows that the endpoint has the whole request.
         (self.unsent, self.ask) = (Chunks::default(), None);
         self.pair(cell, 0, held, shared);
-        self.back.note(chunk.index.into(), cell.left_us, raw_us(now));
+        self.back.note(cell.left_us, raw_us(now));
         if self.flaw.is_none() {
             (self.out.arrived, self.back.arrived) = (self.cells as u32, self.back.arrived + 1);
         }
@@ -292,7 +292,7 @@ impl Flight {
     fn pair(&mut self, cell: Arrival, request_cell: usize, held: Held, shared: &mut CircuitState) {
         self.unpaired.remove(request_cell);
         let came_us = cell.left_us.wrapping_sub(held.hold_us.into());
-        self.out.note(request_cell, raw_us(self.pairs.sent[request_cell].at), came_us);
+        self.out.note(raw_us(self.pairs.sent[request_cell].at), came_us);
         self.pairs.request(request_cell, cell, held).unwrap_or_else(|flaw| self.spoil(flaw, shared));
     }
 
@@ -423,9 +423,12 @@ impl Flight {
         if !std::mem::replace(&mut self.finished, true) {
             shared.events.push_back(match self.cargo {
                 Cargo::Probe => Event::Probed { trip, outcome },
-                Cargo::Payload { .. } => {
-                    Event::Finished { trip, outcome, left_us: self.left_us, passage: self.out.and_back(&self.back) }
-                }
+                Cargo::Payload { .. } => Event::Finished {
+                    trip,
+                    outcome,
+                    left_us: self.left_us,
+                    passage: Passage { ways: [self.out, self.back] },
+                },
             });
         }
     }

@@ -18,17 +18,13 @@ pub struct Crossing {
 }
 
 impl Crossing {
-    pub(super) fn note(&mut self, _: usize, left_us: u64, came_us: u64) {
+    pub(super) fn note(&mut self, left_us: u64, came_us: u64) {
         let delay_us = came_us.wrapping_sub(left_us).cast_signed();
         if self.came_us == 0 {
             (self.left_us, self.least_us) = (left_us, delay_us);
         }
         (self.left_us, self.came_us) = (self.left_us.min(left_us), self.came_us.max(came_us));
         self.least_us = self.least_us.min(delay_us);
-    }
-
-    pub(super) fn and_back(&self, back: &Self) -> Passage {
-        Passage { ways: [*self, *back] }
     }
 }
 

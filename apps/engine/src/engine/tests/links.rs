@@ -181,14 +181,6 @@ impl Bulk {
         let (end, mut outcome) = (self.sim.now + time, Outcome::default());
         while self.sim.now < end {
             for (_, event) in self.sim.events.drain(..) {
-                if crate::congestion::pace::knob("LOG", 0.0) > 1.0 { match &event { // TEMP
-                    Event::Ended { verdict, timings, cells, tag, .. } => eprintln!("{:.3} end {tag} {cells} {:?} {:?}", self.sim.now.raw_ns as f64 / 1e9, verdict.reason(), timings.map(|it| it.stages[0])), // TEMP
-                    Event::Sent { tag, .. } => eprintln!("{:.3} sent {tag}", self.sim.now.raw_ns as f64 / 1e9), // TEMP
-                    Event::Rest { news: RestNews::Began, .. } => eprintln!("{:.3} REST", self.sim.now.raw_ns as f64 / 1e9), // TEMP
-                    Event::Ready(_) => eprintln!("{:.3} READY", self.sim.now.raw_ns as f64 / 1e9), // TEMP
-                    Event::Blocked(why) => eprintln!("{:.3} BLOCKED {why:?}", self.sim.now.raw_ns as f64 / 1e9), // TEMP
-                    _ => {} // TEMP
-                } } // TEMP
                 match event {
                     Event::Flow(flow) => self.flow = flow,
                     Event::Replied { tag, .. } if self.flying.contains_key(&tag) => {
@@ -221,9 +213,6 @@ impl Bulk {
             }
             let Sim { core, now, .. } = &self.sim;
             let active = core.circuits.with_role(Role::Active).filter(|it| it.health.is_fit());
-            if crate::congestion::pace::knob("LOG", 0.0) > 2.0 && now.raw_ns / 1_000_000 % 200 == 0 { // TEMP
-                eprintln!("{:.3} STATE {} {:?}", now.raw_ns as f64 / 1e9, self.sim.packet_count, Vec::from_iter(core.circuits.iter().map(|it| (it.role, it.health.is_fit(), it.health.is_silent(), it.wire.in_flight(), it.wire.has_query(), it.wire.has_unsent())))); // TEMP
-            } // TEMP
             outcome.unfit_ms += u32::from(active.is_none());
             outcome.held_ms += u32::from(active.is_some_and(|it| core.clearance(it, *now).is_none()));
             outcome.paced += f64::from(self.flow.cells_per_s);
@@ -304,7 +293,7 @@ fn random_loss_does_not_slow_it_and_spoils_little_beside_the_lost_cells() {
 fn jitter_does_not_pass_for_a_queue() {
     Case { jitter_ms: 3.0, never: "SG", slack_ms: 40.0, ..link(15.0) }.gives(15, 0.7, 0.015);
     for (timing, seed) in TIMINGS.into_iter().flat_map(|timing| (0..6).map(move |seed| (timing, seed))) {
-        Case { timing, seed, jitter_ms: 5.0, never: "NZ", slack_ms: 70.0, ..link(10.0) }.gives(20, 0.4, 0.1);
+        Case { timing, seed, jitter_ms: 5.0, never: "NZ", slack_ms: 70.0, ..link(10.0) }.gives(20, 0.4, 0.03);
     }
 }
 
@@ -376,24 +365,17 @@ fn jitter_that_nearly_fills_the_slack_spoils_a_small_share_of_a_file() {
     }
 }
 
-fn takes_two_circuits(timing: Timing) -> bool {
-    let [one, two] = [false, true].map(|are_pieces| {
-        let mut bulk = Bulk::open_with(Case { timing, are_pieces, never: "SG", slack_ms: 50.0, ..link(60.0) }, 2_000);
-        bulk.run(Duration::from_secs(4));
-        bulk.run(Duration::from_secs(4))
-    });
-    two.bytes > one.bytes * 8 / 5 && two.unproved_bytes == 0
-}
-
 #[test]
 fn pieces_take_two_circuits_where_one_relay_is_the_limit() {
-    assert!(takes_two_circuits(Timing::Own));
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_under_echo_a_second_circuit_soon_fills_too() {
-    assert!(takes_two_circuits(Timing::Echo), "a known issue");
+    for timing in TIMINGS {
+        let [one, two] = [false, true].map(|are_pieces| {
+            let mut bulk =
+                Bulk::open_with(Case { timing, are_pieces, never: "SG", slack_ms: 50.0, ..link(60.0) }, 2_000);
+            bulk.run(Duration::from_secs(4));
+            bulk.run(Duration::from_secs(4))
+        });
+        assert!(two.bytes > one.bytes * 8 / 5 && two.unproved_bytes == 0, "{timing:?}: {one:?} {two:?}");
+    }
 }
 
 /// Sends through a middle relay that claims far more than it can send, and checks the queue from `from_s` on.
@@ -541,9 +523,10 @@ fn table() {
     }
 }
 
-/// Uploads with their start: the Proved share of the most that TCP could have, the share Unproved, rests and circuits.
+/// Uploads with their start: the Proved share of the most that TCP could have, the share Unproved, rests and circuits. Then
+/// the share of the time for which no payload could leave, and the pace as a share of the link's.
 ///
-/// `cargo test -p alibi-engine --lib links::field -- --ignored --nocapture`, with `ROWS=4g,wifi` for only those
+/// `cargo test -p alibi-engine --lib links::field -- --ignored --nocapture`, with `ROWS=4g,wifi` for only those, and `SEEDS=8`
 #[test]
 #[ignore = "it is a benchmark"]
 fn field() {
@@ -551,8 +534,7 @@ fn field() {
         Case { jitter_ms, loss, keeps_order: true, ..link(mbit) }.within(|it| it.stalls_per_s = stalls_per_s)
     };
     let rows = [
-        ("4g-tight", radio(15.0, 4.0, 0.01, 0.5), 13.0, 30),
-        ("4g-madrid", radio(15.0, 4.0, 0.01, 0.5), 19.0, 30),
+        ("4g-tight", radio(15.0, 4.0, 0.01, 0.5), 19.0, 30),
         ("4g", radio(15.0, 4.0, 0.01, 0.5), 24.0, 30),
         ("4g-ample", radio(15.0, 4.0, 0.01, 0.5), 35.0, 30),
         ("wifi-tight", radio(50.0, 1.0, 0.001, 0.1), 8.0, 15),
@@ -567,7 +549,7 @@ fn field() {
     for (name, case, slack_ms, seconds) in
         rows.into_iter().filter(|row| std::env::var("ROWS").map_or(true, |it| it.split(',').any(|it| it == row.0)))
     {
-        for timing in TIMINGS.into_iter().skip(std::env::var("ECHO").is_ok().into()) {
+        for timing in TIMINGS {
             let seeds = 20..20 + std::env::var("SEEDS").map_or(4, |it| it.parse().unwrap());
             let run = |seed| {
                 let mut bulk = Bulk::by_landmarks_with(Case { timing, seed, slack_ms, are_pieces: true, ..case });
@@ -575,10 +557,9 @@ fn field() {
                 let it = bulk.run(Duration::from_secs(seconds));
                 let proved = (it.sent_bytes - it.unproved_bytes) as f64 * 8e-6 / seconds as f64;
                 let mbit = case.limits.policer_mbit.or(case.limits.mbit).unwrap();
-                let (share, unproved) =
-                    (proved / (TCP_SHARE * mbit), it.unproved_bytes as f64 / it.sent_bytes as f64);
-                let [unfit, held, pace] =
-                    [it.unfit_ms.into(), it.held_ms.into(), it.paced * 1228.0 * 8e-6 / mbit].map(|ms| ms / seconds as f64 / 10.0);
+                let (share, unproved) = (proved / (TCP_SHARE * mbit), it.unproved_bytes as f64 / it.sent_bytes as f64);
+                let [unfit, held, pace] = [it.unfit_ms.into(), it.held_ms.into(), it.paced * 1228.0 * 8e-6 / mbit]
+                    .map(|ms| ms / seconds as f64 / 10.0);
                 [100.0 * share, 100.0 * unproved, it.rests.into(), bulk.circuits.len() as f64, unfit, held, pace]
             };
             let runs = std::thread::scope(|scope| {
@@ -594,14 +575,6 @@ fn field() {
                 runs.iter().map(|run| run[0]).fold(f64::MAX, f64::min)
             );
         }
-    }
-}
-
-#[test]
-#[should_panic(expected = "goodput >= least_goodput")]
-fn known_issue_jitter_spoils_at_most_three_bytes_in_a_hundred() {
-    for (timing, seed) in TIMINGS.into_iter().flat_map(|timing| (0..6).map(move |seed| (timing, seed))) {
-        Case { timing, seed, jitter_ms: 5.0, never: "NZ", slack_ms: 70.0, ..link(10.0) }.gives(20, 0.4, 0.03);
     }
 }
 
@@ -634,39 +607,27 @@ fn known_issue_many_stalls_do_not_use_up_a_small_networks_relays() {
     assert!(bulk.run(Duration::from_secs(60)).bytes > 0, "a known issue");
 }
 
-// TEMP
 #[test]
-#[ignore = "temp"]
-fn one() {
-    use crate::congestion::pace::knob;
-    let never = ["CN", "SG", "NZ"][knob("never", 0.0) as usize];
-    let timing = TIMINGS[knob("echo", 0.0) as usize];
-    let run = |seed| {
-    let case = Case { never, timing, seed, slack_ms: knob("slack", 15.0), loss: knob("loss", 0.0), jitter_ms: knob("jitter", 0.1), bursts_per_s: knob("bursts", 0.0), keeps_order: knob("order", 0.0) > 0.0,
-        is_down: knob("down", 0.0) > 0.0, are_pieces: knob("pieces", 0.0) > 0.0, ..link(knob("mbit", 10.0)) }
-        .within(|it| (it.policer_mbit, it.stalls_per_s, it.buffer_ms) = (Some(knob("policer", 0.0)).filter(|it| *it > 0.0), knob("stalls", 0.0), knob("buffer", 200.0)));
-    let mut bulk = Bulk::open(case);
-    for _ in 0..knob("endstalls", 0.0) as u32 {
-            for left_ms in (0..400).rev() {
-                bulk.sim.slow = Some((ENDPOINT, left_ms..=left_ms));
-                bulk.run(Duration::from_millis(1));
-            }
-            bulk.run(Duration::from_millis([50, 200, 600][seed as usize % 3]));
+fn a_file_takes_a_quarter_of_a_mobile_link_under_echo_and_nearly_half_under_own() {
+    for (timing, least_share) in [(Timing::Own, 0.45), (Timing::Echo, 0.25)] {
+        let mobile = Case { timing, loss: 0.01, jitter_ms: 4.0, keeps_order: true, are_pieces: true, ..link(15.0) };
+        let mut bulk = Bulk::by_landmarks_with(Case { slack_ms: 26.0, ..mobile }.within(|it| it.stalls_per_s = 0.5));
+        bulk.sim.downlink_times = 3;
+        let Outcome { sent_bytes, unproved_bytes, .. } = bulk.run(Duration::from_secs(30));
+        let share = (sent_bytes - unproved_bytes) as f64 * 8e-6 / 30.0 / (TCP_SHARE * 15.0);
+        assert!(share > least_share && unproved_bytes < sent_bytes / 5, "{timing:?}: {share} {unproved_bytes}");
     }
-    bulk.run(Duration::from_secs_f64(knob("wait", 0.0)));
-    if knob("then", 0.0) > 0.0 {
-        bulk.run(Duration::from_secs(3));
-        bulk.case = link(knob("then", 0.0));
-        bulk.sim.bottleneck = Some(Bottleneck::new(bulk.case.limits, 1));
-        bulk.run(Duration::from_secs(3));
+}
+
+/// Its claims, and under `echo` its questions, would take half of such a link if they had cells of their own.
+#[test]
+fn a_file_fills_a_slow_link_and_a_policed_one() {
+    let policed = link(300.0).within(|it| it.policer_mbit = Some(2.0));
+    let cases = [(link(0.5), Timing::Own, 0.7), (link(2.0), Timing::Echo, 0.7), (policed, Timing::Echo, 0.55)];
+    for (case, timing, least_goodput) in cases {
+        let mut bulk = Bulk::by_landmarks_with(Case { timing, slack_ms: 30.0, are_pieces: true, ..case });
+        bulk.sim.downlink_times = 3;
+        let (goodput, unproved) = bulk.measure(30);
+        assert!(goodput > least_goodput && unproved < 0.1, "{goodput} {unproved}: {case:?}");
     }
-    let (goodput, unproved) = bulk.measure(knob("s", 10.0) as u64);
-    format!("{goodput:.3} {unproved:.4}")
-    };
-    let seeds = knob("seed", 1.0) as u64..(knob("seed", 1.0) + knob("n", 1.0)) as u64;
-    let runs = std::thread::scope(|scope| {
-        let threads = Vec::from_iter(seeds.map(|seed| scope.spawn(move || run(seed))));
-        Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
-    });
-    println!("{}", runs.join(" | "));
 }
