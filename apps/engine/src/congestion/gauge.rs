@@ -47,7 +47,9 @@ pub struct Gauge {
 #[derive(Debug, Clone, Copy)]
 struct Look {
     first: Ticket,
-    left_s: f64,
+    /// Out and back: when its first cell left, when its last came, and the least delay.
+    left_s: [f64; 2],
+    came_s: [f64; 2],
     least_s: [f64; 2],
     answers: u32,
     cells: u32,
@@ -120,32 +122,37 @@ impl Gauge {
         self.recent.truncate(if ticket.was_held || ticket.is_bulk { TRAIN_ANSWERS - 1 } else { 1 });
         self.recent.push_front(*passage);
         // Until it has had some looks, its least delays may lie well above the path's.
-        let doubt_s = GRAIN_S + (0.1 + 2.0 / (1.0 + f64::from(self.looks))) * path.jitter_s;
+        let doubt_s = GRAIN_S + (0.15 + 2.0 / (1.0 + f64::from(self.looks))) * path.jitter_s;
+        // Trains of two cells would then show nothing.
+        let has_cues = path.is_echoed && ticket.is_bulk && ticket.rate * path.room_s() > 2.0;
         let longer = (0..2).filter(|&way| passage.ways[way].arrived == passage.arrived());
-        longer.map(|way| self.fastest(way, lows_s[way], doubt_s)).fold(f64::MAX, f64::min)
+        longer.map(|way| self.fastest(way, lows_s[way], doubt_s, way == 1 && has_cues)).fold(f64::MAX, f64::min)
     }
 
-    /// The highest rate that the latest few answers show, in one direction.
-    fn fastest(&self, way: usize, low_s: f64, doubt_s: f64) -> f64 {
+    /// The highest rate that the latest few answers show, in one direction. Where cues come that way too, the fastest
+    /// cells are those that had one cue fewer among them than is usual.
+    fn fastest(&self, way: usize, low_s: f64, doubt_s: f64, has_cues: bool) -> f64 {
         let (mut left_us, mut came_us, mut cells) = (u64::MAX, 0, 0);
         let rates = self.recent.iter().map(|passage| passage.ways[way]).map(|it| {
             (left_us, came_us, cells) = (left_us.min(it.left_us), came_us.max(it.came_us), cells + it.arrived);
             let through_s = came_us.wrapping_sub(left_us).cast_signed() as f64 / 1e6 - low_s;
-            f64::from(cells.saturating_sub(1)) / (through_s.max(0.0) + doubt_s)
+            let share = f64::from(cells) / f64::from(cells + u32::from(has_cues)).max(1.0);
+            share * f64::from(cells.saturating_sub(1)) / (through_s.max(0.0) + doubt_s)
         });
         rates.fold(0.0, f64::max)
     }
 
     /// Takes an answer, and returns what a look that it ends has found. Cells from before the latest `cut` call for no other.
     pub fn look(&mut self, ticket: &Ticket, passage: &Passage, path: &Path, cut: u64) -> Option<Finding> {
-        let left_s = passage.ways[0].left_us as f64 / 1e6;
-        let (least_s, first) = ([f64::MAX; 2], *ticket);
-        let new = Look { first, left_s, least_s, answers: 0, cells: 0, was_held: false, has_bulk: false };
+        let (left_s, came_s) =
+            (passage.ways.map(|way| seconds(way.left_us)), passage.ways.map(|way| seconds(way.came_us)));
+        let (least_s, first) = (delays_s(passage), *ticket);
+        let new = Look { first, left_s, came_s, least_s, answers: 0, cells: 0, was_held: false, has_bulk: false };
         let look = self.look.get_or_insert(new);
-        look.least_s = least(look.least_s, delays_s(passage));
+        (look.least_s, look.came_s) = (least(look.least_s, least_s), came_s);
         (look.answers, look.cells) = (look.answers + 1, look.cells + ticket.cells);
         (look.was_held, look.has_bulk) = (look.was_held || ticket.was_held, look.has_bulk || ticket.is_bulk);
-        let span_s = left_s - look.left_s + f64::from(ticket.cells) / ticket.rate;
+        let span_s = left_s[0] - look.left_s[0] + f64::from(ticket.cells) / ticket.rate;
         let look = self.look.take_if(|look| look.cells >= 3 && span_s >= path.look_s())?;
 
         (self.base_s, self.looks) = (self.base_s.min(look.rtt_s()), self.looks.saturating_add(1));
@@ -156,10 +163,13 @@ impl Gauge {
             return Some(Finding::Calm);
         }
         (look.first.place >= cut).then_some(())?;
-        let before = self.queued.replace(look).filter(|before| before.left_s < look.left_s)?;
-        let apart_s = look.left_s - before.left_s;
-        let growth = (look.rtt_s() - before.rtt_s()) / apart_s;
-        // Cells that a stall has held come all together.
+        let before = self.queued.replace(look).filter(|before| before.left_s[0] < look.left_s[0])?;
+        let apart_s = look.left_s[0] - before.left_s[0];
+        // A queue that grows also spreads the cells of this look. Those that a stall has held come all together.
+        let spread = look.through_s() / (span_s - 1.0 / ticket.rate).max(GRAIN_S);
+        let rise = (look.rtt_s() - before.rtt_s()) / apart_s;
+        // Jitter can feign either. But a steep rise may have begun late in the look before, and then says too little.
+        let growth = if rise > 1.0 { spread - 1.0 } else { rise.min(spread - 1.0) };
         (growth > -0.5).then_some(())?;
         (self.queued, self.cuts_in_a_row) = (None, self.cuts_in_a_row + 1);
         if self.cuts_in_a_row > VAIN_CUTS {
@@ -173,6 +183,12 @@ impl Gauge {
 }
 
 impl Look {
+    /// From the arrival of its first cell to that of its last.
+    fn through_s(&self) -> f64 {
+        let [out_s, back_s] = [0, 1].map(|way| self.came_s[way] - self.left_s[way] - self.least_s[way]);
+        out_s.max(back_s)
+    }
+
     fn rtt_s(&self) -> f64 {
         self.least_s[0] + self.least_s[1]
     }
@@ -185,4 +201,8 @@ fn delays_s(passage: &Passage) -> [f64; 2] {
 
 fn least(one: [f64; 2], other: [f64; 2]) -> [f64; 2] {
     [one[0].min(other[0]), one[1].min(other[1])]
+}
+
+fn seconds(micros: u64) -> f64 {
+    micros as f64 / 1e6
 }

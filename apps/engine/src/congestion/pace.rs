@@ -142,7 +142,7 @@ impl Pace {
         // Cells that have gathered for want of a cue must not all leave at a train's speed, so the next train waits for them.
         if wire.is_behind(Duration::from_secs_f64(self.path.queue_s())) {
             wire.set_pace(Duration::from_secs_f64(1.0 / rate));
-            self.pacer.hold(now_s + if has_trains { trip_s } else { 0.0 });
+            self.pacer.hold(now_s + if has_trains { trip_s + 1.0 / rate } else { 0.0 });
             return false;
         }
         let wait_s = self.pacer.wait_s(cells, &self.spacing(has_trains), now_s);

@@ -99,7 +99,9 @@ impl Path {
 
     /// How far a train may run ahead of the rate. A short one shows nothing through jitter, and pieces can afford a long one.
     pub fn lead_s(&self, is_rising: bool) -> f64 {
-        (self.room_s() * if is_rising { 0.5 } else { 0.3 }).max(3.0 * self.jitter_s * f64::from(self.has_pieces))
+        let most_s = self.room_s() / 2.0;
+        let lead_s = if is_rising { most_s } else { most_s.min(0.3 * self.room_s() + 2.0 * self.jitter_s) };
+        lead_s.max(3.0 * self.jitter_s * f64::from(self.has_pieces))
     }
 
     /// The share by which the rate may pass the path's, until a cut has worked.

@@ -4,10 +4,9 @@ use std::collections::VecDeque;
 
 use super::pacer::Ticket;
 
-/// No link that is worth using loses this share at random.
-const RANDOM_SHARE: f64 = 0.12;
-/// The cells that chance may add to that, and how often others must get through between them, or it is an outage. The
-/// second of each holds once a policer is known.
+/// The share of cells that a link may lose at random, the cells that chance may add to that, and how often others must get
+/// through between them, or it is an outage. The second of each holds once a policer is known.
+const RANDOM_SHARE: [f64; 2] = [0.12, 0.05];
 const BY_CHANCE: [f64; 2] = [8.0, 2.0];
 const LEAST_BREAKS: [u32; 2] = [5, 2];
 /// Between two losses that are further apart she may have sent nothing.
@@ -15,7 +14,9 @@ const LONGEST_GAP_S: f64 = 0.5;
 /// Its bucket lets a burst through, so its rate is taken over up to this long.
 const MEASURED_S: f64 = 2.0;
 /// The share that she takes of that rate.
-const SHARE: f64 = 0.92;
+const SHARE: f64 = 0.9;
+/// Resends of what it dropped before take its rate too, so a later spell leaves at least this share of that.
+const LEAST_KEPT: f64 = 0.7;
 /// How long she takes to try twice that rate, at first and at most.
 const DOUBLING_S: [f64; 2] = [5.0, 160.0];
 
@@ -31,6 +32,7 @@ pub struct Policer {
 struct Known {
     /// Cells a second.
     rate: f64,
+    least: f64,
     /// When it first dropped a cell.
     since_s: f64,
     /// When it was last met, and the pacer's place then.
@@ -62,15 +64,16 @@ impl Policer {
         let met = self.known.map_or(0, |known| known.place);
         let (is_news, level) = (ticket.place >= met, usize::from(self.known.is_some()));
         let earlier = self.spell.filter(|spell| (spell.first.place >= met) == is_news);
-        let spell = *self.spell.insert(Spell::after(earlier, ticket, cells));
-        (spell.excess() > BY_CHANCE[level] && spell.breaks >= LEAST_BREAKS[level] && ticket.is_bulk).then_some(())?;
+        let spell = *self.spell.insert(Spell::after(earlier, ticket, cells, RANDOM_SHARE[level]));
+        (spell.excess(RANDOM_SHARE[level]) > BY_CHANCE[level] && spell.breaks >= LEAST_BREAKS[level] && ticket.is_bulk).then_some(())?;
         // Its bucket is empty at each loss, so what got through between two is its rate.
         let since_s = self.known.map_or(f64::MAX, |known| known.since_s).min(spell.first.at_s);
         let span = since_s.max(spell.last.at_s - MEASURED_S)..spell.last.at_s;
         (span.end - span.start >= least_s).then_some(())?;
         let through: u32 = self.arrived.iter().filter(|(at_s, _)| span.contains(at_s)).map(|(_, cells)| cells).sum();
-        let rate = SHARE * f64::from(through) / (span.end - span.start);
-        let new = Known { rate, since_s, met_s: now_s, place, doubling_s: DOUBLING_S[0] };
+        let least = self.known.map_or(0.0, |known| if is_news { LEAST_KEPT * known.rate } else { known.least });
+        let rate = least.max(SHARE * f64::from(through) / (span.end - span.start));
+        let new = Known { rate, least, since_s, met_s: now_s, place, doubling_s: DOUBLING_S[0] };
         self.known = Some(match self.known {
             None => new,
             Some(known) if !is_news => Known { rate, since_s, ..known },
@@ -87,7 +90,7 @@ impl Policer {
 }
 
 impl Spell {
-    fn after(spell: Option<Self>, ticket: Ticket, lost: u32) -> Self {
+    fn after(spell: Option<Self>, ticket: Ticket, lost: u32, random_share: f64) -> Self {
         let new = Self { first: ticket, last: ticket, lost: lost.into(), breaks: (lost < ticket.cells).into() };
         let spell =
             spell.filter(|it| (it.first.at_s - LONGEST_GAP_S..it.last.at_s + LONGEST_GAP_S).contains(&ticket.at_s));
@@ -97,14 +100,14 @@ impl Spell {
             lost: lost + new.lost,
             breaks: breaks + new.breaks.max((ticket.place > last.place + u64::from(last.cells)).into()),
         });
-        longer.filter(|longer| longer.excess() > new.excess()).unwrap_or(new)
+        longer.filter(|longer| longer.excess(random_share) > new.excess(random_share)).unwrap_or(new)
     }
 
     fn cells(&self) -> f64 {
         (self.last.place - self.first.place) as f64 + f64::from(self.last.cells)
     }
 
-    fn excess(&self) -> f64 {
-        self.lost - RANDOM_SHARE * self.cells()
+    fn excess(&self, random_share: f64) -> f64 {
+        self.lost - random_share * self.cells()
     }
 }

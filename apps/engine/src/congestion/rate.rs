@@ -65,9 +65,13 @@ impl Rate {
         }
         if path.is_tcp {
             // A new connection's kernel starts slowly, and would queue the rest.
-            (self.cells_per_s, self.search) = (0.0, Search::default());
+            self.cells_per_s = 0.0;
         } else {
             self.resends = Resends::default();
+        }
+        // Whatever ended the last circuit may have ended the search too, before it had begun.
+        if self.cells_per_s < 2.0 * path.first_rate() {
+            self.search = Search::default();
         }
         self.set(if self.cells_per_s == 0.0 { path.first_rate() } else { self.cells_per_s }, path);
     }

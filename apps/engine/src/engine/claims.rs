@@ -21,7 +21,7 @@ impl Core {
             ride: control.map(|control| self.circuits[control].ride(turn.now)).unwrap_or_default(),
             rtt: control.map(|control| self.circuits[control].rtt()).unwrap_or_default(),
             keys_wait: self.profile.item.is_some(),
-            gap: self.traffic.pace.gap(),
+            gap: self.traffic.pace.gap() * u32::from(self.traffic.pace.holds_pieces()),
         };
         self.outbox.sign(&self.profile.identity, chance, turn);
         if closing && idle {

@@ -175,7 +175,7 @@ pub struct Chance {
     pub rtt: Duration,
     /// The keys of an upload's pieces wait for their receipts.
     pub keys_wait: bool,
-    /// The time between two of its cells.
+    /// The time between two of its cells, if its pace holds them back.
     pub gap: Duration,
 }
 
