@@ -65,7 +65,8 @@ impl Policer {
         let (is_news, level) = (ticket.place >= met, usize::from(self.known.is_some()));
         let earlier = self.spell.filter(|spell| (spell.first.place >= met) == is_news);
         let spell = *self.spell.insert(Spell::after(earlier, ticket, cells, RANDOM_SHARE[level]));
-        (spell.excess(RANDOM_SHARE[level]) > BY_CHANCE[level] && spell.breaks >= LEAST_BREAKS[level] && ticket.is_bulk).then_some(())?;
+        (spell.excess(RANDOM_SHARE[level]) > BY_CHANCE[level] && spell.breaks >= LEAST_BREAKS[level] && ticket.is_bulk)
+            .then_some(())?;
         // Its bucket is empty at each loss, so what got through between two is its rate.
         let since_s = self.known.map_or(f64::MAX, |known| known.since_s).min(spell.first.at_s);
         let span = since_s.max(spell.last.at_s - MEASURED_S)..spell.last.at_s;
