@@ -315,7 +315,13 @@ fn the_backup_restores(network: &mut Network) {
         network.kill(name);
         fs::remove_dir_all(network.home_of(name).join("data")).unwrap();
     }
-    network.run(&["admin", "restore", "backup", "--group", "directory", "--group", "log-0"]).ok();
+    let mut restore = vec!["admin", "restore", "backup", "--group", "directory", "--group", "log-0"];
+    // In these networks the keys have been changed since, and a later backup made.
+    if network.path("cy").exists() {
+        network.run(&restore).fails(2, "--trust-retired");
+        restore.push("--trust-retired");
+    }
+    network.run(&restore).ok();
     replicas.iter().for_each(|name| network.start_node(name));
     eventually("the surveys", || {
         Some(network.run(&["admin", "resurvey", "--all"])).filter(|ran| ran.code == Some(0)).ok_or(())
