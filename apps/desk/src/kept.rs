@@ -212,7 +212,7 @@ impl Kept {
                 self.unmark(PARCEL)?;
                 let mut old = self.folder.clone().into_os_string();
                 old.push(OLD);
-                return Ok(fs::rename(&self.folder, old).map(|()| None)?);
+                return Ok(alibi_base::system::rename(&self.folder, old).map(|()| None)?);
             }
             Some(_) => {}
             // If this fails, it is only kept longer.

@@ -95,6 +95,7 @@ impl Desk {
                 Heading::Reply(ReplyHeading { item: if is_first { ReplyHeading::NO_ITEM } else { id }, editor });
             let cover = Cover { contents, recipients, heading, successions };
             parcel.write_all(&cover.seal(&desk.identity)?)?;
+            drop(parcel);
             let kept = Kept::keep(&desk, draft, Sealed { label, item: id, bureau: meant_for, is_first, words, hash })?;
             kept.parcel().map(|parcel| (kept, parcel))
         };

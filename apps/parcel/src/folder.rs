@@ -63,6 +63,7 @@ impl Draft {
     }
 
     /// For one that is on disk. It fails if the name is of anything but an empty folder.
+    /// On Windows it also fails while any file in it is open.
     pub fn name(self, name: &str) -> io::Result<PathBuf> {
         let place = self.path().with_file_name(name);
         system::rename(self.path(), &place)?;

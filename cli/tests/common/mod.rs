@@ -370,7 +370,7 @@ pub fn days_ahead(folder: &Path, days: i16) -> [(&'static str, String); 2] {
     [("LD_PRELOAD", preload(folder, "log/date.c").display().to_string()), ("DAYS_AHEAD", days.to_string())]
 }
 
-fn preload(folder: &Path, source: &str) -> PathBuf {
+pub fn preload(folder: &Path, source: &str) -> PathBuf {
     let source = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests")).join(source);
     let built = folder.join(source.file_name().unwrap()).with_extension("so");
     assert!(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&built, &source]).status().unwrap().success());

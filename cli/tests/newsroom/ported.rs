@@ -11,7 +11,7 @@ use alibi_base::files;
 use serde_json::Value;
 
 use crate::common::gate::Gate;
-use crate::common::{BUREAU, FAR, PLACE, eventually};
+use crate::common::{BUREAU, FAR, PLACE, eventually, preload};
 use crate::{Newsroom, STORY, files_under, ids, noise};
 
 /// Names that Linux takes, and Windows reads as a device, a stream, or another's.
@@ -23,7 +23,9 @@ struct Wine(tempfile::TempDir);
 impl Wine {
     fn boot() -> Self {
         let wine = Self(tempfile::tempdir().unwrap());
-        assert!(wine.run("wineserver", "--persistent") && wine.run("wineboot", "--init"));
+        let stricter = preload(wine.0.path(), "newsroom/busy_folders.c");
+        assert!(wine.run(Command::new("wineserver").arg("--persistent").env("LD_PRELOAD", stricter)));
+        assert!(wine.run(Command::new("wineboot").arg("--init")));
         let library = wine.0.path().join("drive_c/windows/system32/bcryptprimitives.dll");
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/newsroom/prng.c");
         let mut compile = Command::new("x86_64-w64-mingw32-gcc");
@@ -31,9 +33,8 @@ impl Wine {
         wine
     }
 
-    fn run(&self, program: &str, option: &str) -> bool {
-        let mut command = Command::new(program);
-        command.arg(option).env("WINEPREFIX", self.0.path()).env_remove("DISPLAY").env_remove("WAYLAND_DISPLAY");
+    fn run(&self, command: &mut Command) -> bool {
+        command.env("WINEPREFIX", self.0.path()).env_remove("DISPLAY").env_remove("WAYLAND_DISPLAY");
         command.stdout(Stdio::null()).stderr(Stdio::null()).status().expect("Wine is installed").success()
     }
 
@@ -44,8 +45,8 @@ impl Wine {
 
 impl Drop for Wine {
     fn drop(&mut self) {
-        self.run("wineserver", "--kill");
-        self.run("wineserver", "--wait");
+        self.run(Command::new("wineserver").arg("--kill"));
+        self.run(Command::new("wineserver").arg("--wait"));
     }
 }
 
