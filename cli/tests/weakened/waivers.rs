@@ -6,10 +6,10 @@ use alibi_world::World;
 use super::{catches, madrid};
 use crate::lisbon_to_paris;
 
-/// Her way to Paris crosses Spain, and for a while China too.
+/// Their ways to Paris cross Spain, which has some of the relays, and for a while one crosses China too.
 fn waiving_spain() -> World {
-    let mut world = lisbon_to_paris(&["CN ES"], 3, 12.0);
-    world.clients[0].anyway = true;
+    let mut world = lisbon_to_paris(&["CN ES"; 6], 3, 12.0);
+    world.clients.iter_mut().for_each(|client| client.anyway = true);
     world.events.push(madrid::hijack(8.0, 2.0, "CN", alibi_world::Node::Client(0), None));
     world
 }
