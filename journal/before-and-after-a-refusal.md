@@ -38,4 +38,4 @@ Never-twice gained most, from 25% to 43%. The first 64 have no landmark in Paris
 
 A circuit for this could have had terms that any time meets. I kept such terms from existing. The prover marks the circuit, and each of its claims has a reason and no times, so no log or auditor can judge it Proved.
 
-`send` first tries a session that proves, and starts a second only if the planner rules a proof out. Files and streams do not have the option: a piece's key is sent only after a Proved round trip.
+At first only `send` had the option, and it then proved no country. [Waivers](waivers.md) have replaced that.
