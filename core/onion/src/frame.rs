@@ -4,6 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::crowd::{Advice, Sent};
 use crate::message::{Chunk, Chunks};
 use crate::packet::Cell;
 use crate::question::{Answer, Question};
@@ -69,6 +70,9 @@ pub enum Frame<'a> {
     Stop,
     /// The same for the round trips below this number alone, since the circuit only rests.
     StopBelow(Trip),
+    /// These two end any cell that has room for them.
+    Sent(Sent),
+    Advice(Advice),
 }
 
 /// The endpoint's raw clock in microseconds, before a cell left.
@@ -140,6 +144,11 @@ impl Draft {
             Err(_) => self.free().fill(0),
         }
         written.is_ok()
+    }
+
+    /// Adds a frame that is only worth the room which nothing else wants.
+    pub fn offer(&mut self, frame: &Frame<'_>) {
+        let _fits = self.try_push(frame);
     }
 
     /// Adds a frame to a cell that has just been begun, where any frame fits.

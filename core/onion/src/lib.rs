@@ -11,6 +11,7 @@ mod channel;
 pub mod client;
 mod control;
 mod create;
+pub mod crowd;
 mod early;
 pub mod endpoint;
 mod frame;

@@ -1,7 +1,7 @@
 //! The one budget for all that is not payload, so that a failure never raises a client's load.
 //!
 //! She pays from savings, which time adds to slowly, and Proved round trips in proportion. A queue makes her *quiet* for a
-//! random time that doubles with each, and shrinks with clear answers. One that everybody meets takes her savings too.
+//! random time that doubles with each, and shrinks with clear answers.
 //!
 //! A silent or late circuit may have met such a queue, or a death. Until a prompt answer has ruled the first out, she is
 //! *unheard*: her savings wait, and she only pings her entry. See `journal/one-budget.md`.
@@ -16,8 +16,6 @@ use crate::turn::Turn;
 /// A plan, or a circuit's handshakes, cost the network about as much as this many cells.
 pub const SET_UP_CELLS: f32 = 4.0;
 const MOST_SAVED: f32 = 64.0;
-/// What a queue that everybody meets leaves her, at random: about one probe.
-const LEFT: std::ops::Range<f32> = 0.0..2.0;
 const PER_S: f32 = 0.75;
 /// What each cell of a Proved round trip earns, beside a whole one for the round trip.
 const PER_CELL: f32 = 0.125;
@@ -35,8 +33,6 @@ pub struct Budget {
     /// How far her savings are below the most.
     spent: f32,
     updated: Stamp,
-    /// What they gain each second in place of payload that she holds back.
-    for_payload_per_s: f32,
     /// The cells that have left since that was last asked.
     sent: f32,
     /// Her latest quiet time, on average, and its end.
@@ -47,12 +43,8 @@ pub struct Budget {
 }
 
 impl Budget {
-    fn per_s(&self) -> f32 {
-        PER_S + self.for_payload_per_s
-    }
-
     fn cells(&mut self, now: Stamp) -> f32 {
-        self.spent = (self.spent - self.per_s() * now.at_least_since(self.updated).as_secs_f32()).max(0.0);
+        self.spent = (self.spent - PER_S * now.at_least_since(self.updated).as_secs_f32()).max(0.0);
         self.updated = self.updated.max(now);
         MOST_SAVED - self.spent
     }
@@ -71,10 +63,7 @@ impl Budget {
         self.quiet = self.quiet.mul_f32(QUIET_KEPT);
     }
 
-    pub fn met_queue(&mut self, queue: Duration, is_shared: bool, turn: &mut Turn) {
-        if is_shared {
-            self.spent += (self.cells(turn.now) - turn.shared.random.random_range(LEFT)).max(0.0);
-        }
+    pub fn met_queue(&mut self, queue: Duration, turn: &mut Turn) {
         // Answers that come while she is quiet have met the same one.
         if self.quiet_until <= turn.now {
             self.quiet = (2 * self.quiet).max(QUIET_PER_QUEUE * queue).min(LONGEST_QUIET);
@@ -88,11 +77,11 @@ impl Budget {
     }
 
     fn be_quiet(&mut self, about: Duration, turn: &mut Turn) {
-        self.quiet_until = self.quiet_until.max(turn.now + about.mul_f32(turn.shared.random.random_range(0.5..1.5)));
+        self.be_quiet_until(turn.now + about.mul_f32(turn.shared.random.random_range(0.5..1.5)));
     }
 
-    pub fn quiet_until(&self) -> Stamp {
-        self.quiet_until
+    pub fn be_quiet_until(&mut self, until: Stamp) {
+        self.quiet_until = self.quiet_until.max(until);
     }
 
     pub fn is_quiet(&self, turn: &mut Turn) -> bool {
@@ -114,7 +103,7 @@ impl Budget {
 
     /// Whether a cell may leave. If not, there will be a turn when one may.
     pub fn allows(&mut self, turn: &mut Turn) -> bool {
-        let wait = Duration::from_secs_f32((1.0 - self.cells(turn.now)).max(0.0) / self.per_s());
+        let wait = Duration::from_secs_f32((1.0 - self.cells(turn.now)).max(0.0) / PER_S);
         self.may_speak(turn) && (wait < Duration::from_millis(1) || turn.reached(turn.now + wait))
     }
 
@@ -133,11 +122,8 @@ impl Budget {
     }
 
     /// Nor does a claim, since a promise rests on it. It only gives a queue a little time to drain.
-    pub fn take_for_claim(&mut self, turn: &mut Turn) -> bool {
-        let allowed =
-            !self.is_quiet(turn) && self.unheard.is_none_or(|(since, _)| turn.reached(since + 2 * WHILE_UNHEARD));
-        self.sent += f32::from(allowed) / 2.0;
-        allowed
+    pub fn take_for_claim(&self, turn: &mut Turn) -> bool {
+        !self.is_quiet(turn) && self.unheard.is_none_or(|(since, _)| turn.reached(since + 2 * WHILE_UNHEARD))
     }
 
     /// Spends so many for a probe that an all-clear or a shift needs. That cannot wait for her quiet to end.
@@ -157,9 +143,8 @@ impl Budget {
         }
     }
 
-    /// Lends her so many cells a second of her payload's, and returns those that have left since the last time.
-    pub(super) fn trade(&mut self, for_payload_per_s: f32) -> f32 {
-        self.for_payload_per_s = for_payload_per_s;
+    /// The cells that have left since the last time.
+    pub(super) fn take_sent(&mut self) -> f32 {
         std::mem::take(&mut self.sent)
     }
 }

@@ -1,120 +1,69 @@
-//! How many messages a client lets out after a queue, and which she refuses at once.
+//! How many messages a client lets out in a crowd, and which she refuses at once.
 //!
-//! The network did carry her usual rate. So a queue *limits* her to little more than that. Each further queue cuts the limit
-//! by a share, and each clear answer adds a step. So those who send most are cut most often and by the most, and nobody is
-//! cut to nothing.
-//!
-//! The more a queue looks like a crowd's, the smaller the steps. So a hiccup costs a few round trips, and thousands who have
-//! filled one network stay just short of filling it again. See `journal/one-budget.md`.
+//! She is in a *crowd* while her endpoint [advises a share](alibi_onion::crowd) and she has lately met a queue herself. So
+//! a queue that is only hers limits nothing, and nor does one that is only others'. She then sends that share of her usual
+//! rate, and a little more. Her usual rate follows what she sends. So the little more is all that a light sender needs,
+//! and the heaviest give way to the rest until all are level.
 
 use std::time::Duration;
 
 use alibi_base::Stamp;
+use alibi_onion::crowd::Advice;
 use rand::Rng;
 
 use crate::turn::Turn;
 
-/// The time over which her usual rate is taken.
-const USUAL_S: f32 = 12.0;
-/// No crowd holds her to a rate that was taken over less.
-const KNOWN_S: f32 = 2.0;
-/// So many round trips may be chance, and show no rate.
-const BY_CHANCE: f32 = 3.0;
-const OFFERED_PART: f32 = 0.7;
-/// She is a steady sender if she has offered more than this many messages in her usual time.
-const STEADY: f32 = 4.0;
-/// A limit begins at this many times her usual rate, and so many cells a second more, which is also the least that it falls to.
-const FIRST_TIMES: f32 = 1.12;
-const UPKEEP_PER_S: f32 = 0.15;
-/// A cut leaves this share of the limit, but no less than this share, for each cut, of what that began at.
-const CUT_TO: (f32, f32) = (0.8, 0.9);
-/// The cells that may leave together, beside half a second's, and those that a crowd's queue leaves her.
-const AT_ONCE: f32 = 6.0;
-const LEFT_IN_A_CROWD: f32 = 2.0;
-/// From this caution on, she takes herself to be in a crowd.
-const CROWD_S: f32 = 8.0;
-const MOST_CAUTION_S: f32 = 200.0;
-/// A clear answer takes a tenth off her caution, or at most this.
-const WEAR_S: f32 = 0.15;
-/// A crowd's limit outlasts its last queue by this, and by a random part of her caution. So those whom it holds take turns.
-const LASTS: (f32, std::ops::Range<f32>) = (10.0, 0.05..0.25);
-/// How long a steady sender's message waits in a crowd: about one cell's time on a slow link.
-const PATIENCE: Duration = Duration::from_millis(20);
-/// Her first queue may have been a stall. For this long after it, a message waits up to half as long.
-const AFTER_THE_FIRST: Duration = Duration::from_secs(2);
-
-/// What a queue shows of the network.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Sign {
-    /// It has cost no proof.
-    Slight,
-    /// It has spoiled a message, which took so long. A hiccup lets later ones overtake.
-    Spoiled { rtt: Duration, was_overtaken: bool },
-    /// It is both before her entry and beyond, as in a network that is full.
-    Shared,
-}
+/// The time over which her usual rate is taken, and the little more.
+const USUAL_S: f32 = 16.0;
+const MORE_PER_S: f32 = 0.3;
+/// The messages that may leave together, beside a quarter of a second's, and the most that a shared queue leaves her.
+const AT_ONCE: f32 = 2.0;
+const MOST_LEFT: f32 = 1.0;
+const MOST_DEBT: f32 = 0.7;
+/// How long a message waits in a crowd, unless it is her newest.
+const PATIENCE_S: f32 = 0.5;
+/// She heeds her endpoint for so long after a queue of her own.
+const HEEDS: Duration = Duration::from_secs(60);
+/// After her program was stopped, she keeps to this share for so many times as long, up to this.
+const AFTER_A_STALL: (f32, u32, Duration) = (1.5, 4, Duration::from_secs(4));
 
 #[derive(Debug, Default)]
 pub struct Door {
     updated: Stamp,
-    /// Her Proved round trips of about the last second and of her usual time, and how much of that time she has sent for.
-    proved: [f32; 2],
+    /// The messages that she has taken in her usual time, and how much of that time has passed since the first.
+    taken: f32,
     seconds: f32,
-    /// Her messages of her usual time.
-    offered: f32,
-    limit: Option<Limit>,
-}
-
-#[derive(Debug, Default)]
-struct Limit {
-    per_s: f32,
-    first_per_s: f32,
-    /// Those that may leave now. Below zero it is a debt.
+    /// Those that may leave now, if there is a limit. Below zero it is a debt.
     cells: f32,
-    /// The time in which clear answers raise the rate e times.
-    caution_s: f32,
-    is_crowds: bool,
-    cuts: i32,
-    cut_at: Stamp,
-    until: Stamp,
-}
-
-impl Limit {
-    /// One who has no usual rate must still get the few answers that show a hiccup to be over.
-    fn rate(&self) -> f32 {
-        self.per_s.max(BY_CHANCE / (1.0 + self.caution_s))
-    }
-
-    fn wait_for(&self, cells: f32) -> Duration {
-        Duration::from_secs_f32((cells - self.cells).max(0.0) / self.rate())
-    }
-
-    fn cut(&mut self, usual_per_s: f32, now: Stamp) {
-        (self.cuts, self.cut_at) = (self.cuts + 1, now);
-        let least_per_s = (self.first_per_s * CUT_TO.1.powi(self.cuts)).max(UPKEEP_PER_S);
-        self.per_s = (self.per_s * CUT_TO.0).min(usual_per_s).max(least_per_s);
-        self.caution_s = (2.0 * self.caution_s + CROWD_S / 2.0).min(MOST_CAUTION_S);
-        self.cells = self.cells.min(LEFT_IN_A_CROWD);
-    }
+    advice: Advice,
+    is_advice_new: bool,
+    heeds_until: Stamp,
+    stalled_until: Stamp,
 }
 
 impl Door {
-    fn limit(&self, now: Stamp) -> Option<&Limit> {
-        self.limit.as_ref().filter(|limit| now < limit.until)
+    fn share_in_a_crowd(&self, now: Stamp) -> Option<f32> {
+        self.advice.share().filter(|_| now < self.heeds_until)
     }
 
-    pub fn is_limited(&self, now: Stamp) -> bool {
-        self.limit(now).is_some()
+    pub fn is_in_a_crowd(&self, now: Stamp) -> bool {
+        self.share_in_a_crowd(now).is_some()
     }
 
-    /// Whether she has met queue after queue, which one stall of her own link does not explain.
-    pub fn is_overloaded(&self, now: Stamp) -> bool {
-        self.limit(now).is_some_and(|limit| limit.cuts > 1)
+    /// Whether her endpoint's latest word was of a queue that many share.
+    pub fn is_queue_shared(&self) -> bool {
+        self.advice.is_queued
     }
 
-    /// The rate that her limit began at, if she is in a crowd.
-    pub fn share_in_a_crowd(&self, now: Stamp) -> Option<f32> {
-        self.limit(now).filter(|limit| limit.is_crowds).map(|limit| limit.first_per_s)
+    /// Whether that word has come since this was last asked, with a limit.
+    pub fn take_news_of_a_queue(&mut self) -> bool {
+        std::mem::take(&mut self.is_advice_new) && self.advice.is_queued && self.advice.share().is_some()
+    }
+
+    /// The messages a second to which she keeps, if there is a limit.
+    fn limit(&self, now: Stamp) -> Option<f32> {
+        let share = self.share_in_a_crowd(now).or((now < self.stalled_until).then_some(AFTER_A_STALL.0))?;
+        Some(share * (self.taken / self.seconds.max(1.0) + MORE_PER_S))
     }
 
     fn update(&mut self, now: Stamp) {
@@ -122,103 +71,139 @@ impl Door {
         if seconds == 0.0 {
             return;
         }
+        self.cells = self.limit(now).map_or(AT_ONCE, |per_s| (self.cells + seconds * per_s).min(AT_ONCE + per_s / 4.0));
         let kept = (-seconds / USUAL_S).exp();
-        self.proved = [self.proved[0] * (-seconds).exp(), self.proved[1] * kept];
-        self.seconds = if self.offered > 0.0 { self.seconds * kept + USUAL_S * (1.0 - kept) } else { 0.0 };
-        (self.offered, self.updated) = (self.offered * kept, now);
-        self.limit.take_if(|limit| limit.until <= now);
-        if let Some(limit) = &mut self.limit {
-            limit.cells = (limit.cells + seconds * limit.rate()).min(AT_ONCE + limit.rate() / 2.0);
+        self.seconds = if self.taken > 0.0 { self.seconds * kept + USUAL_S * (1.0 - kept) } else { 0.0 };
+        (self.taken, self.updated) = (self.taken * kept, now);
+    }
+
+    /// How long until so many more may have left.
+    pub fn wait_for(&self, cells: f32, now: Stamp) -> Duration {
+        self.limit(now).map_or(Duration::ZERO, |per_s| Duration::from_secs_f32((cells - self.cells).max(0.0) / per_s))
+    }
+
+    pub fn advised(&mut self, advice: Advice, now: Stamp) {
+        self.is_advice_new = true;
+        if advice != self.advice {
+            self.update(now);
+            self.advice = advice;
         }
     }
 
-    /// What the network has carried for her. If she has had no circuit for long, most of what she has offered stands for that.
-    fn usual_per_s(&self) -> f32 {
-        (self.proved[1].max(OFFERED_PART * self.offered) / self.seconds.max(1.0)).max(self.proved[0] - BY_CHANCE)
-    }
-
-    pub fn proved(&mut self, now: Stamp) {
-        self.update(now);
-        self.proved = self.proved.map(|count| count + 1.0);
-    }
-
-    pub fn met_no_queue(&mut self, now: Stamp) {
-        self.update(now);
-        if let Some(limit) = &mut self.limit {
-            // What she used to send has the first claim on any room.
-            let least = if limit.per_s < limit.first_per_s { UPKEEP_PER_S } else { 0.0 };
-            if limit.cells < AT_ONCE {
-                limit.per_s += (1.0 / (limit.caution_s + WEAR_S)).max(least);
-            }
-            limit.caution_s -= (limit.caution_s / 10.0).min(WEAR_S);
-        }
-    }
-
-    pub fn met_queue(&mut self, queue: Duration, sign: Sign, turn: &mut Turn) {
-        let now = turn.now;
-        self.update(now);
-        let per_s = FIRST_TIMES * self.usual_per_s() + UPKEEP_PER_S;
-        let first = Limit { per_s, first_per_s: per_s, cells: AT_ONCE, cuts: 1, cut_at: now, ..Limit::default() };
-        let limit = self.limit.get_or_insert(first);
-        // What had left by her last cut has met the same queue.
-        if matches!(sign, Sign::Spoiled { rtt, .. } if limit.cut_at + rtt < now) {
-            limit.cut(per_s, now);
-        }
-        // Her caution, in lengths of the queue, and the most that such a sign gives.
-        let (times, most_s) = match sign {
-            Sign::Shared if self.seconds > KNOWN_S => (500.0, MOST_CAUTION_S),
-            Sign::Spoiled { was_overtaken: false, .. } if self.proved[1] > BY_CHANCE => (100.0, 2.0 * CROWD_S),
-            _ => (20.0, CROWD_S / 2.0),
-        };
-        let caution_s = (times * queue.as_secs_f32()).min(most_s);
-        if caution_s > CROWD_S {
-            limit.cells = limit.cells.min(LEFT_IN_A_CROWD);
-        }
-        if sign != Sign::Slight || caution_s > limit.caution_s {
-            limit.caution_s = limit.caution_s.max(caution_s);
-            limit.is_crowds |= limit.caution_s > CROWD_S;
-            let lasts_s = match limit.is_crowds {
-                true => LASTS.0 + limit.caution_s * turn.shared.random.random_range(LASTS.1),
-                false => 1.0 + limit.caution_s,
-            };
-            limit.until = now + Duration::from_secs_f32(lasts_s);
+    pub fn met_queue(&mut self, turn: &mut Turn) {
+        self.update(turn.now);
+        self.heeds_until = turn.now + HEEDS;
+        // What all have saved up would leave together, and fill the queue again.
+        if self.is_queue_shared() {
+            self.cells = self.cells.min(turn.shared.random.random_range(0.0..MOST_LEFT));
         }
     }
 
     /// Takes word that the program was kept from running. All that fell due meanwhile would leave at once.
-    pub fn stalled(&mut self, time: Duration, turn: &mut Turn) {
-        self.met_queue(time, Sign::Slight, turn);
-        self.limit.iter_mut().for_each(|limit| limit.cells = limit.cells.min(1.0));
+    pub fn stalled(&mut self, time: Duration, now: Stamp) {
+        self.update(now);
+        self.stalled_until = now + (AFTER_A_STALL.1 * time).min(AFTER_A_STALL.2);
+        self.cells = self.cells.min(1.0);
     }
 
     /// Takes word that the queue is her own link's, or a full relay's, which does its own shedding.
     pub fn lift(&mut self) {
-        self.limit = None;
+        (self.heeds_until, self.stalled_until) = Default::default();
     }
 
-    /// Takes a message, behind so many that wait, while none can leave for so long. Returns whether it is to wait too.
-    pub fn admits(&mut self, waiting: usize, quiet: Duration, now: Stamp) -> bool {
+    /// Takes a message, behind so many that wait. Returns whether it is to wait too. A lone one always waits for its turn.
+    pub fn admits(&mut self, waiting: usize, now: Stamp) -> bool {
         self.update(now);
-        self.offered += 1.0;
-        let wait = self.limit.as_ref().map(|limit| limit.wait_for(1.0 + waiting as f32).max(quiet));
-        wait.zip(self.patience(now)).is_none_or(|(wait, patience)| wait <= patience)
+        let is_soon = |patience| waiting == 0 || self.wait_for(1.0 + waiting as f32, now) <= patience;
+        let admits = self.patience(now).is_none_or(is_soon);
+        self.taken += f32::from(admits);
+        admits
     }
 
-    /// How long a message may wait, if she sends steadily into a crowd. A lone one waits for its turn.
+    /// How long a message may wait while a newer one does, if she is in a crowd.
     pub fn patience(&self, now: Stamp) -> Option<Duration> {
-        let limit = self.limit(now).filter(|limit| self.offered > STEADY && limit.is_crowds)?;
-        Some(if limit.cuts == 1 && now < limit.cut_at + AFTER_THE_FIRST { AFTER_THE_FIRST / 2 } else { PATIENCE })
+        self.is_in_a_crowd(now).then(|| Duration::from_secs_f32(PATIENCE_S))
     }
 
     /// Whether a message may leave. If not, there will be a turn when one may.
     pub fn allows(&mut self, turn: &mut Turn) -> bool {
         self.update(turn.now);
-        let wait = self.limit.as_ref().map(|limit| (limit.wait_for(1.0), limit.until));
-        wait.is_none_or(|(wait, until)| wait < Duration::from_millis(1) || turn.reached(until.min(turn.now + wait)))
+        let wait = self.wait_for(1.0, turn.now);
+        let ends = if self.is_in_a_crowd(turn.now) { self.heeds_until } else { self.stalled_until };
+        wait < Duration::from_millis(1) || turn.reached(ends.min(turn.now + wait))
     }
 
     /// Takes word that so many cells have left. No debt holds her up for long.
-    pub fn spend(&mut self, cells: f32) {
-        self.limit.iter_mut().for_each(|limit| limit.cells = (limit.cells - cells).max(-1.0));
+    pub fn spend(&mut self, cells: f32, now: Stamp) {
+        if cells > 0.0 {
+            self.update(now);
+            self.cells = (self.cells - cells).max(-MOST_DEBT);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+    use crate::DriverState;
+
+    /// Offers so many messages a second for some seconds. Returns how many left, and the longest that one waited.
+    fn offer(door: &mut Door, per_s: u64, seconds: std::ops::Range<u64>) -> (u64, Duration) {
+        let shared = &mut DriverState::new(Vec::new(), StdRng::seed_from_u64(1));
+        let (mut waiting, mut left, mut longest) = (std::collections::VecDeque::new(), 0, Duration::ZERO);
+        for ms in 1_000 * seconds.start..1_000 * seconds.end {
+            let turn = &mut Turn::new(at(0) + Duration::from_millis(ms), shared);
+            if ms % (1_000 / per_s) == 0 && door.admits(waiting.len(), turn.now) {
+                waiting.push_back(turn.now);
+            }
+            while let Some(since) = waiting.pop_front_if(|_| door.allows(turn)) {
+                door.spend(1.0, turn.now);
+                (left, longest) = (left + 1, longest.max(turn.now.at_least_since(since)));
+            }
+        }
+        (left, longest)
+    }
+
+    fn at(seconds: u64) -> Stamp {
+        Stamp::default() + Duration::from_secs(seconds)
+    }
+
+    /// One who has sent so many a second for 30 s.
+    fn door(per_s: u64, share: Option<f32>, has_met_a_queue: bool) -> Door {
+        let (mut door, shared) = (Door::default(), &mut DriverState::new(Vec::new(), StdRng::seed_from_u64(1)));
+        offer(&mut door, per_s, 0..30);
+        door.advised(Advice::new(share, false), at(30));
+        if has_met_a_queue {
+            door.met_queue(&mut Turn::new(at(30), shared));
+        }
+        door
+    }
+
+    #[test]
+    fn only_advice_and_a_queue_of_her_own_together_limit_her() {
+        let sent = |share, has_met| offer(&mut door(5, share, has_met), 40, 30..35).0;
+        assert_eq!([sent(None, true), sent(Some(1.0), false)], [200; 2]);
+        assert!((25..32).contains(&sent(Some(1.0), true)));
+    }
+
+    #[test]
+    fn in_a_crowd_her_excess_is_refused_at_once_and_the_rest_soon_leave() {
+        let (left, longest) = offer(&mut door(5, Some(1.0), true), 40, 30..40);
+        assert!(left > 50 && longest.as_secs_f32() <= PATIENCE_S + 0.01, "{left}, {longest:?}");
+    }
+
+    #[test]
+    fn a_lone_message_waits_for_its_turn_under_any_advice() {
+        let mut door = door(1, Some(0.01), true);
+        assert!(offer(&mut door, 1, 30..70).0 > 4 && door.admits(0, at(70)) && !door.admits(3, at(70)));
+    }
+
+    #[test]
+    fn heavy_senders_give_way_to_light_ones() {
+        let [light, heavy] = [1, 20].map(|per_s| offer(&mut door(per_s, Some(0.85), true), 40, 30..80).0);
+        assert!(light > 50 && heavy < 20 * 50 * 3 / 4, "{light}, {heavy}");
     }
 }

@@ -21,7 +21,7 @@ const MOST: Duration = Duration::from_millis(1_500);
 const QUEUE_LASTS: u32 = 4;
 /// How long a prompt answer vouches for the network.
 const QUICK_FOR: Duration = Duration::from_secs(3);
-const JUST_NOW: Duration = Duration::from_secs(1);
+const JUST_NOW: Duration = Duration::from_millis(300);
 const REMEMBERED: Duration = Duration::from_secs(10);
 /// A queue stands once so many answers in a row have met it, over at least this time. Jitter and hiccups let some by.
 const STANDING: (u32, Duration) = (12, Duration::from_secs(2));
@@ -37,14 +37,12 @@ pub struct Queues {
     prompt_until: Stamp,
     remembered_until: Stamp,
     level: Level,
-    /// How many of the latest answers in a row met one, however short, and when the first came.
+    /// How many of the latest answers in a row met one, and when the first came.
     in_a_row: Option<(u32, Stamp)>,
     /// The latest queue that stood, until when that counts, and when she may next ask whether it is before her entry.
     standing: Duration,
     standing_until: Stamp,
     trace_at: Stamp,
-    /// The latest delay of a late ping of her entry, and that of a whole circuit, each with when it came.
-    late: [(Duration, Stamp); 2],
     /// Whether her latest circuit took seconds to open, and nothing has been prompt since.
     pub is_crawling: bool,
 }
@@ -120,14 +118,6 @@ impl Queues {
         is_her_own
     }
 
-    /// Takes the delay of a late ping of her entry, or else of a whole circuit. Returns the circuit's, if the two show a queue
-    /// both before her entry and beyond, as in a network that is full. A detour, or one full node, delays both alike.
-    pub fn shared(&mut self, is_ping: bool, delay: Duration, now: Stamp) -> Option<Duration> {
-        self.late[usize::from(!is_ping)] = (delay, now);
-        let [(near, pinged), (whole, timed)] = self.late;
-        (!near.is_zero() && whole > near * 3 / 2 && now < pinged.min(timed) + 2 * JUST_NOW).then_some(whole)
-    }
-
     /// Takes the delay of an answer beyond its jitter, and returns how much of that was a queue's.
     pub fn answered(&mut self, delay: Duration, now: Stamp) -> Duration {
         if delay > 2 * STEP {
@@ -135,7 +125,7 @@ impl Queues {
         }
         self.queued_until = now + QUEUE_LASTS * delay.min(MOST);
         let (count, since) = self.in_a_row.unwrap_or((0, now));
-        self.in_a_row = (!delay.is_zero()).then_some((count.saturating_add(1), since));
+        self.in_a_row = (delay > CROWD_QUEUE / 2).then_some((count.saturating_add(1), since));
         if count >= STANDING.0 && since + STANDING.1 <= now && delay > CROWD_QUEUE {
             (self.standing_until, self.standing) = (now + REMEMBERED, delay);
         }

@@ -5,12 +5,17 @@ use std::time::Duration;
 use alibi_base::Stamp;
 
 use super::budget::Budget;
-use super::door::{Door, Sign};
+use super::door::Door;
 use super::own_link::OwnLink;
 use super::pace::Pace;
 use super::queues::{CROWD_QUEUE, Queues};
 use crate::Flow;
 use crate::turn::Turn;
+
+/// How long after a queue she expects another.
+const EXPECTED_FOR: Duration = Duration::from_secs(3);
+/// The longest that she waits to ask whether a shared queue is over.
+const LONGEST_QUIET: Duration = Duration::from_secs(5);
 
 /// What an answer was to.
 #[derive(Clone, Copy, PartialEq)]
@@ -18,12 +23,8 @@ pub enum Asked {
     /// Bulk fills queues of her own, which her pace answers.
     Bulk,
     Proved,
-    Spoiled,
-    Probe,
-    /// A ping of her entry, on a circuit of so many links.
-    Entry {
-        links: u32,
-    },
+    /// A message that was spoiled, a probe or a ping.
+    InDoubt,
 }
 
 #[derive(Default)]
@@ -37,8 +38,7 @@ pub struct Traffic {
     pub flow: Flow,
     /// When any circuit last took a datagram.
     pub last_heard: Stamp,
-    /// When an answer last met no queue.
-    pub last_clear: Stamp,
+    pub expects_queues_until: Stamp,
 }
 
 impl Traffic {
@@ -48,49 +48,68 @@ impl Traffic {
         (self.queues.queued_until() <= now).then_some(self.last_heard)
     }
 
-    /// Takes an answer that took `rtt`, which was so much longer than jitter explains.
-    pub fn answered(&mut self, asked: Asked, rtt: Duration, delay: Duration, turn: &mut Turn) {
-        let links = if let Asked::Entry { links } = asked { links } else { 1 };
-        let (queue, now) = (self.queues.answered(links * delay, turn.now), turn.now);
+    /// Takes an answer that was so much later than jitter explains, or would have been over a whole circuit.
+    pub fn answered(&mut self, asked: Asked, delay: Duration, turn: &mut Turn) {
+        let queue = self.queues.answered(delay, turn.now);
         if queue.is_zero() {
-            self.last_clear = now;
             self.budget.met_no_queue();
-            self.door.met_no_queue(now);
-        } else if asked != Asked::Bulk && (queue > CROWD_QUEUE || self.door.is_limited(now)) {
-            let shared = self.queues.shared(links > 1, delay, now);
-            let sign = match asked {
-                Asked::Spoiled => Sign::Spoiled { rtt, was_overtaken: now < self.last_clear + rtt },
-                _ => Sign::Slight,
-            };
-            self.door.met_queue(queue, sign, turn);
-            shared.into_iter().for_each(|queue| self.door.met_queue(queue, Sign::Shared, turn));
+        } else if asked != Asked::Bulk {
+            self.door.met_queue(turn);
+            if queue > CROWD_QUEUE {
+                self.expects_queues_until = turn.now + EXPECTED_FOR;
+            }
             if asked != Asked::Proved && queue > CROWD_QUEUE {
-                self.budget.met_queue(queue, shared.is_some(), turn);
+                self.budget.met_queue(queue, turn);
+            }
+            if asked != Asked::Proved && self.door.is_queue_shared() {
+                self.met_shared_queue(turn);
             }
         }
     }
 
-    /// Takes word that the program was kept from running for so long. All that fell due meanwhile would leave at once.
-    pub fn stalled(&mut self, time: Duration, turn: &mut Turn) {
-        self.door.stalled(time, turn);
-        self.budget.met_queue(time, false, turn);
+    /// Asking whether it is over costs as much as her next message would, so that waits as long.
+    pub fn met_shared_queue(&mut self, turn: &mut Turn) {
+        self.door.met_queue(turn);
+        self.budget.be_quiet_until(turn.now + self.door.wait_for(1.0, turn.now).min(LONGEST_QUIET));
     }
 
-    /// Takes a message, behind so many that wait. Returns whether it is to wait too, and not be refused at once.
-    pub fn admits(&mut self, waiting: usize, now: Stamp) -> bool {
-        self.door.admits(waiting, self.budget.quiet_until().at_least_since(now), now)
+    /// Takes word that the program was kept from running for so long. All that fell due meanwhile would leave at once.
+    pub fn stalled(&mut self, time: Duration, turn: &mut Turn) {
+        self.door.stalled(time, turn.now);
+        self.budget.met_queue(time, turn);
     }
 
     /// In a crowd, all else that she sends takes the place of messages.
     pub fn end_turn(&mut self, now: Stamp) {
-        let share_per_s = self.door.share_in_a_crowd(now);
-        let sent = self.budget.trade(share_per_s.unwrap_or(0.0) / 2.0);
-        self.door.spend(share_per_s.map_or(0.0, |_| sent));
+        let sent = self.budget.take_sent();
+        if self.door.is_in_a_crowd(now) {
+            self.door.spend(sent, now);
+        }
+    }
+
+    /// Whether she waits for a crowd's queue to drain, which is on all her circuits. If so, there will be a turn when it has.
+    pub fn sits_out_a_queue(&self, turn: &mut Turn) -> bool {
+        self.door.is_in_a_crowd(turn.now) && self.budget.is_quiet(turn)
+    }
+
+    /// Whether a message may leave. If not, there will be a turn when one may.
+    pub fn allows_message(&mut self, turn: &mut Turn) -> bool {
+        !self.sits_out_a_queue(turn) && self.door.allows(turn)
+    }
+
+    /// Whether a silence is more likely a queue's than a death's.
+    pub fn expects_queues(&self, now: Stamp) -> bool {
+        self.door.is_in_a_crowd(now) || now < self.expects_queues_until
+    }
+
+    /// Whether packets are scarce, so that claims should wait longer for a ride.
+    pub fn is_thrifty(&self, now: Stamp) -> bool {
+        self.door.is_in_a_crowd(now) || self.queues.has_met_one(now)
     }
 
     /// Whether the network's queues may be why her claims are not saved.
     pub fn is_swamped(&self, now: Stamp) -> bool {
-        self.queues.one_stands(now) || self.door.share_in_a_crowd(now).is_some()
+        self.queues.one_stands(now) || self.door.is_in_a_crowd(now)
     }
 
     pub fn may_set_up(&mut self, turn: &mut Turn) -> bool {

@@ -17,7 +17,7 @@ impl Core {
         let chance = Chance {
             idle,
             closing: closing || self.offers.are_awaited,
-            is_thrifty: self.traffic.queues.has_met_one(turn.now),
+            is_thrifty: self.traffic.is_thrifty(turn.now),
             ride: control.map(|control| self.circuits[control].ride(turn.now)).unwrap_or_default(),
             rtt: control.map(|control| self.circuits[control].rtt()).unwrap_or_default(),
             keys_wait: self.profile.item.is_some(),

@@ -140,7 +140,7 @@ impl Core {
 
     /// While her own entry is silent, another's prompt answer shows that it is dead, and that no queue holds it up.
     pub(super) fn hail_next_entry(&mut self, turn: &mut Turn) {
-        if self.traffic.budget.is_unheard() && !self.traffic.door.is_limited(turn.now) {
+        if self.traffic.budget.is_unheard() && !self.traffic.expects_queues(turn.now) {
             self.progress.hail(self.way.link(), turn);
         }
     }
@@ -148,7 +148,7 @@ impl Core {
     /// A route that was drawn in a silence is not built once that has turned out to be a queue.
     pub(super) fn drop_needless_draw(&mut self, turn: &mut Turn) {
         if let Activity::Drawn { choice, .. } = self.progress.activity
-            && self.traffic.door.is_limited(turn.now)
+            && self.traffic.expects_queues(turn.now)
             && self.circuits.with_role(Role::Active).is_some_and(|active| !active.health.is_silent())
         {
             self.progress.chooser().into_iter().for_each(|chooser| chooser.not_tried(&choice));

@@ -13,13 +13,14 @@ use alibi_records::receipts::NotSaved;
 
 use super::state::Core;
 use crate::Event;
+use crate::congestion::slack::slack_us;
 use crate::congestion::traffic::Asked;
 use crate::routing::chooser::Ending as Left;
 use crate::routing::circuit::{Role, no_queue};
 use crate::routing::progress::{Activity, HeadStart};
 use crate::routing::{dial, standby};
 use crate::slot::Slot;
-use crate::turn::{Turn, micros, time};
+use crate::turn::{Turn, micros};
 
 /// No distance explains a circuit that takes longer to open.
 const CRAWL: Duration = Duration::from_secs(2);
@@ -107,9 +108,14 @@ impl Core {
                 self.progress.chooser().into_iter().for_each(|chooser| chooser.suspects.clear(&circuit.relays));
                 if let (Some(timings), Some(proving)) = (timings, &circuit.proving) {
                     let queue = proving.queue(&timings, &circuit.health.slack);
-                    self.traffic.answered(Asked::Probe, time(timings.rtt_us), queue, turn);
+                    self.traffic.answered(Asked::InDoubt, queue, turn);
                     if queue.is_zero() && circuit.role == Role::Standby {
                         self.traffic.queues.prompt(turn.now);
+                    }
+                    // That says nothing of this circuit, and another would meet the same.
+                    let is_late = slack_us(&proving.course, &timings).is_some_and(|spare_us| spare_us < 0);
+                    if is_late && self.traffic.door.is_queue_shared() && circuit.health.sits_out(turn) {
+                        return self.traffic.met_shared_queue(turn);
                     }
                 }
                 self.probed(id, timings, turn);
@@ -142,13 +148,8 @@ impl Core {
         match rtt.checked_sub(usual).filter(|_| !circuit.is_crowded()) {
             Some(queue) if circuit.is_in_doubt() || rtt > circuit.wire.timeout() => {
                 // The whole circuit has more links to queue at.
-                let links = circuit.relays.len() as u32 + 1;
-                let (asked, queue) = if hop == 0 {
-                    (Asked::Entry { links }, queue)
-                } else {
-                    (Asked::Probe, queue * links / (hop as u32 + 1))
-                };
-                self.traffic.answered(if circuit.carries_bulk() { Asked::Bulk } else { asked }, rtt, queue, turn)
+                let queue = queue * (circuit.relays.len() as u32 + 1) / (hop as u32 + 1);
+                self.traffic.answered(if circuit.carries_bulk() { Asked::Bulk } else { Asked::InDoubt }, queue, turn)
             }
             None if rtt <= circuit.rtt() => self.traffic.queues.prompt(turn.now),
             _ => {}
@@ -313,7 +314,9 @@ impl Core {
     /// Probes the circuits that are not fit, gives up dead ones, and leaves those whose anchors the snapshot contradicts.
     pub(super) fn check_circuits(&mut self, turn: &mut Turn) {
         self.pass_by_handshake(turn);
-        standby::mind(&mut self.circuits, turn);
+        if !self.traffic.sits_out_a_queue(turn) {
+            standby::mind(&mut self.circuits, turn);
+        }
         // The standby comes first, or a dead circuit's probes could use up all that she allows herself.
         let standby =
             self.circuits.in_role(Role::Standby).filter(|&standby| !self.circuits[standby].health.is_silent());

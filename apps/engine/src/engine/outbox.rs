@@ -358,9 +358,9 @@ impl Outbox {
         if self.queued.is_empty() {
             return;
         }
-        let (ride, now, is_unhurried) =
-            (circuit.ride(turn.now), turn.now, self.rhythm.sends_on(turn.now) && self.stalls == 0);
-        let thrift = if traffic.queues.has_met_one(now) { THRIFT } else { [Duration::ZERO; 2] };
+        let (ride, now) = (circuit.ride(turn.now), turn.now);
+        let is_unhurried = (self.rhythm.sends_on(now) || traffic.door.is_in_a_crowd(now)) && self.stalls == 0;
+        let thrift = if traffic.is_thrifty(now) { THRIFT } else { [Duration::ZERO; 2] };
         let leisure = |signed: &Signed| signed.leisure.filter(|_| is_unhurried);
         let leaves_by = |it: &Signed| leisure(it).map_or(now.max(it.shares_until), |it| it.leaves_by + thrift[0]);
         let window = Window::until(self.queued.iter().map(leaves_by).min().unwrap_or(now));

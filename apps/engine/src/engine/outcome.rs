@@ -151,7 +151,13 @@ impl Core {
         };
         let Left { owed, first_payload, last_payload } = left.expect("only what has left is settled");
         let (tag, claim, replied, was_counted) = (attempt.offer.tag, owed.id(), owed.replied(), owed.is_counted());
-        self.learn_from(id, outcome.map(|(timings, _)| timings), (cells, attempt.is_bulk()), owed.is_spoiled(), turn);
+        self.learn_from(
+            id,
+            outcome.map(|(timings, _)| timings),
+            (cells, attempt.is_bulk(), first_payload),
+            owed.is_spoiled(),
+            turn,
+        );
 
         let Circuit { proving: Some(proving), endpoint, wire, .. } = &mut self.circuits[id] else { return };
         let timed = owed.finish(&proving.course, settled, cells, &self.leases, &mut self.counts, turn.now);
@@ -178,7 +184,6 @@ impl Core {
         if verdict.is_proved() || proving.course.is_anyway() && outcome.is_ok() {
             proving.service.proved += 1;
             self.traffic.budget.earn(cells);
-            self.traffic.door.proved(turn.now);
             self.pause.proved();
             self.traffic.queues.in_time();
             self.prospects.proved(*endpoint);
@@ -209,15 +214,17 @@ impl Core {
         &mut self,
         id: LinkId,
         outcome: Result<Timings, Flaw>,
-        (cells, is_bulk): (u32, bool),
+        (cells, is_bulk, left): (u32, bool, Stamp),
         was_spoiled: bool,
         turn: &mut Turn,
     ) {
         let Circuit { proving: Some(proving), health, role, .. } = &mut self.circuits[id] else { return };
-        let queue = outcome.ok().map(|timings| (time(timings.rtt_us), proving.queue(&timings, &health.slack)));
+        let queue = outcome.ok().map(|timings| proving.queue(&timings, &health.slack));
         let slack_us = outcome.ok().and_then(|timings| proving.timed(timings, &mut health.slack));
         let is_held = matches!(role, Role::Active | Role::Standby);
-        let surprise = slack_us.filter(|_| is_held).is_some_and(|slack_us| health.timed(slack_us, turn));
+        // A probe from each of a crowd would only keep its queue standing.
+        let left_in_a_queue = self.traffic.door.is_queue_shared().then_some(left);
+        let surprise = slack_us.filter(|_| is_held).is_some_and(|us| health.timed_in(left_in_a_queue, us, turn));
         if is_held {
             self.traffic.own_link.slack = health.slack;
         }
@@ -232,9 +239,9 @@ impl Core {
             (Ok(_) | Err(Flaw::TimedOut | Flaw::Closed), _) => service.unexplained += counts,
             (Err(_), _) => service.lost += counts,
         }
-        if let Some((rtt, queue)) = queue {
-            let asked = if slack_us >= Some(0) { Asked::Proved } else { Asked::Spoiled };
-            self.traffic.answered(if is_bulk { Asked::Bulk } else { asked }, rtt, queue, turn);
+        if let Some(queue) = queue {
+            let asked = if slack_us >= Some(0) { Asked::Proved } else { Asked::InDoubt };
+            self.traffic.answered(if is_bulk { Asked::Bulk } else { asked }, queue, turn);
         }
     }
 }

@@ -33,7 +33,7 @@ impl Core {
         self.streams.offered(&offer.request, now);
         let is_message = matches!(offer.request, Request::Message { .. });
         let messages = self.offers.waiting.partition_point(|it| !it.is_bulk());
-        let is_excess = is_message && !self.traffic.admits(messages, now);
+        let is_excess = is_message && !self.traffic.door.admits(messages, now);
         let cause = match &self.status {
             _ if self.phase != Phase::Open => Refusal::Closed,
             // Streams keep to their window.
@@ -42,8 +42,8 @@ impl Core {
             // Neither this nor one behind another that is held needs a turn. A burst's turns would take much of the machine.
             _ if is_excess => Cause::Busy.into(),
             _ => {
-                let is_held =
-                    self.traffic.door.is_limited(now) && self.offers.waiting.front().is_some_and(Attempt::is_message);
+                let is_held = self.traffic.door.is_in_a_crowd(now)
+                    && self.offers.waiting.front().is_some_and(Attempt::is_message);
                 shared.offers += 1;
                 self.offers.wait_again(Attempt {
                     offer,
@@ -248,7 +248,10 @@ impl Core {
                     || matches!(cause, Refusal::TooLarge | Refusal::BureauChanged);
             let patience = if is_retry {
                 PATIENCE
-            } else if let Some(patience) = self.traffic.door.patience(turn.now).filter(|_| attempt.is_message()) {
+            } else if let Some(patience) = self.traffic.door.patience(turn.now)
+                && attempt.is_message()
+                && self.offers.waiting.front().is_some_and(Attempt::is_message)
+            {
                 patience
             } else if blocked && !self.offers.waiting.is_empty() {
                 BLOCKED_PATIENCE
@@ -298,10 +301,11 @@ impl Core {
         }
         // More payload would only be spoiled, or lost, with that which is overdue.
         let is_unheard = circuit.wire.has_query() && self.traffic.budget.is_unheard();
-        if attempt.is_message() && (is_unheard || !self.traffic.door.allows(turn)) {
+        if attempt.is_message() && (is_unheard || !self.traffic.allows_message(turn)) {
             return Some((attempt, Cause::Busy.into()));
         }
-        let with_others = proving.choice.is_crowded() || circuit.built < attempt.since;
+        let with_others =
+            proving.choice.is_crowded() || circuit.built < attempt.since && !self.traffic.door.is_in_a_crowd(turn.now);
         let gap = backlog::gap(proving.cells_per_s, with_others, &attempt, &self.offers.waiting, turn.now);
         let paced = proving.paced_cells(&attempt);
         let is_second = circuit.role == Role::Standby;
@@ -310,7 +314,7 @@ impl Core {
         {
             return Some((attempt, Refusal::Congested));
         }
-        self.traffic.door.spend(f32::from(attempt.is_message()));
+        self.traffic.door.spend(f32::from(attempt.is_message()), turn.now);
         let request = attempt.offer.request.encode(message);
         let cells = proving.course.cells(&request);
         match proving.gate.send(&mut circuit.wire, clearance, request, attempt.offer.tag, turn.now) {

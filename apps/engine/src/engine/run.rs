@@ -8,7 +8,7 @@ use alibi_records::receipts::Link;
 
 use super::state::{Core, Phase};
 use crate::congestion::traffic::Traffic;
-use crate::routing::circuit::{Circuit, Role};
+use crate::routing::circuit::{Circuit, Role, no_queue};
 use crate::turn::{DriverState, Turn};
 
 /// Left alone, each list would stay as large as its worst moment ever made it. This waits for a turn that is taken anyway.
@@ -26,7 +26,7 @@ impl Core {
 
     pub(super) fn take_datagram(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) -> bool {
         let Some(circuit) = self.circuits.get_mut(id) else {
-            if self.progress.is_prompt_hail(datagram, self.way.link(), now) {
+            if self.progress.is_prompt_hail(datagram, self.way.link(), no_queue(&self.traffic.own_link.slack), now) {
                 self.traffic.queues.prompt(now);
                 self.traffic.last_heard = now;
             }
@@ -35,6 +35,7 @@ impl Core {
             return false;
         };
         let (taken, prompt) = (circuit.wire.receive(now, datagram), circuit.wire.take_prompt());
+        circuit.wire.take_advice().into_iter().for_each(|advice| self.traffic.door.advised(advice, now));
         if prompt {
             self.traffic.queues.prompt(now);
         }
@@ -48,6 +49,10 @@ impl Core {
     pub fn advance(&mut self, now: Stamp, shared: &mut DriverState) {
         let turn = &mut Turn::new(now, shared);
         self.circuits.iter_mut().for_each(|circuit| circuit.wire.tick(now));
+        // Until she has a circuit that proves, she cannot tell a queue herself. Setting one up would only add to it, and fail.
+        if self.traffic.door.take_news_of_a_queue() && self.circuits.in_role(Role::Active).is_none() {
+            self.traffic.met_shared_queue(turn);
+        }
         self.drain(turn);
         self.mind_silence(now);
         self.circuits.iter_mut().for_each(|circuit| circuit.mind_queries(&mut self.traffic.budget, turn));
@@ -84,8 +89,9 @@ impl Core {
 
     /// She is unheard while a circuit is in doubt that a queue could explain, and no prompt answer has ruled one out.
     fn mind_silence(&mut self, now: Stamp) {
-        let Traffic { budget, door, queues, last_heard, .. } = &mut self.traffic;
-        let may_queue = |it: &Circuit| door.is_limited(now) || *last_heard + it.rtt() < now;
+        let expects_queues = self.traffic.expects_queues(now);
+        let Traffic { budget, queues, last_heard, .. } = &mut self.traffic;
+        let may_queue = |it: &Circuit| expects_queues || *last_heard + it.rtt() < now;
         let is_unheard = self.circuits.iter().any(|it| it.is_in_doubt() && may_queue(it)) && !queues.was_prompt(now);
         budget.mind_silence(is_unheard, now);
     }

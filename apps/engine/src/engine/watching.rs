@@ -28,8 +28,8 @@ impl Core {
                 signed.into_iter().for_each(|signed| self.outbox.alert(signed, turn));
             }
             if is_open
-                && let has_met_queues = self.traffic.door.is_overloaded(turn.now)
-                && let Some(price) = lookout.probe_due(!health.is_fit(), has_met_queues, turn)
+                && let is_in_a_crowd = self.traffic.door.is_in_a_crowd(turn.now)
+                && let Some(price) = lookout.probe_due(!health.is_fit(), is_in_a_crowd, turn)
                 && self.traffic.budget.take_for_look(price.cells(), turn.now)
             {
                 lookout.probing(wire.probe(turn.now).ok());

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use alibi_base::{Hash, Identity, Peer, PublicKey, Stamp, wire};
 use alibi_onion::client::{Route, Trip};
+use alibi_onion::crowd::Tolerance;
 use alibi_onion::{Binding, ClientCircuit, LinkId, Outgoing};
 use alibi_proof::{Policy, Reason, Timing, Timings};
 use alibi_protocol::{Hello, Up};
@@ -31,6 +32,11 @@ const PINGED_PROBES: u32 = 2;
 const JUST_HEARD: Duration = Duration::from_secs(1);
 /// What busy machines add now and then, on top of her link's jitter.
 const NO_QUEUE_US: u32 = 6_000;
+/// A cell is late at her endpoint past this and so much of her jitter's reach. It is queued past so many times that, and half her slack.
+const LATE_US: f32 = 1_000.0;
+const LATE_REACH: f32 = 0.3;
+const UNKNOWN_SLACK_US: f32 = 30_000.0;
+const QUEUED_TIMES: f32 = 2.5;
 /// The least and the most that cells may wait to share an echo, which spares packets and spends slack.
 const ECHO_WAITS: [Duration; 2] = [Duration::from_micros(500), Duration::from_millis(5)];
 
@@ -277,7 +283,18 @@ impl Circuit {
         self.link
     }
 
+    /// Her own bulk's queues are left to her pace, and a crowded relay's to its shedding.
+    fn tolerance(&self) -> Option<Tolerance> {
+        let slack = &self.health.slack;
+        let jitter_us = LATE_US + LATE_REACH * slack.reach_us();
+        let spare_us = Some(slack.mean_us() as f32).filter(|&us| us > 0.0).unwrap_or(UNKNOWN_SLACK_US);
+        let slack_us = (QUEUED_TIMES * jitter_us).max(spare_us / 2.0);
+        let is_telling = !self.is_crowded() && !self.carries_bulk();
+        is_telling.then_some(Tolerance { jitter_us: jitter_us as u16, slack_us: slack_us as u16 })
+    }
+
     pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
+        self.wire.set_tolerance(self.tolerance());
         match &mut self.proving {
             Some(proving) => proving.course.transmit(&mut self.wire, now, out),
             None => self.wire.transmit(now, out),
@@ -447,7 +464,7 @@ impl Circuit {
         let is_first = self.role == Role::Trying && self.health.probes == 0;
         if budget.is_unheard() && self.is_in_doubt() && !budget.is_quiet(turn) {
             // Every other client may be asking too. A ping takes a quarter of a probe's packets, and shows a queue sooner.
-            if self.health.hails(timeout, turn) {
+            if self.health.hails(timeout, turn) && self.role != Role::Standby {
                 self.wire.ping(0);
             }
             if self.health.is_silent() {

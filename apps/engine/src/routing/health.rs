@@ -27,6 +27,7 @@ const QUEUED_US: u32 = 20_000;
 const FIRST_GAP: Duration = Duration::from_millis(200);
 const LONGEST_GAP: Duration = Duration::from_secs(2);
 const QUEUE_PATIENCE_S: std::ops::Range<f32> = 4.0..9.0;
+const SHARED_QUEUE_PATIENCE: Duration = Duration::from_secs(6);
 /// A silent circuit is dead once this many probes were lost while something else was heard, and this long has passed.
 const WITNESSED: u8 = 2;
 const LEAST_SILENCE: Duration = Duration::from_millis(300);
@@ -35,6 +36,7 @@ const SILENT_TIMEOUTS: u32 = 2;
 const ENDPOINT_SILENCE: Duration = Duration::from_millis(800);
 /// While nothing at all is heard, it is dead after this.
 const LONGEST_SILENCE: Duration = Duration::from_secs(6);
+const MOST_HAIL_DOUBLINGS: u32 = 2;
 /// An exit could follow every probe's answer with a warning, and so hold her payload up for ever without blame.
 const BETWEEN_WARNINGS: Duration = Duration::from_secs(5);
 
@@ -44,6 +46,8 @@ pub struct Health {
     score: i8,
     /// Whether it has ever passed.
     passed: bool,
+    /// Since when its round trips have all been later than jitter explains.
+    surprised: Option<Stamp>,
     /// The slack of the latest time that was late.
     last_miss_us: Option<i32>,
     last_surprise: Trip,
@@ -56,7 +60,10 @@ pub struct Health {
     give_up_at: Stamp,
     silence: Option<Silence>,
     heeds_warnings_at: Stamp,
+    /// When its entry may next be pinged.
     hail_at: Stamp,
+    /// How often the wait between those has doubled, since a relay last answered.
+    hails: u32,
     queried: Stamp,
     is_hailing: bool,
     /// Whether its entry has answered a ping since its endpoint last did.
@@ -91,6 +98,7 @@ impl Health {
             relays,
             score: if on_trial { 0 } else { PASS },
             passed: false,
+            surprised: None,
             last_miss_us: None,
             last_surprise: 0,
             doubted: now,
@@ -101,6 +109,7 @@ impl Health {
             silence: None,
             heeds_warnings_at: now,
             hail_at: now,
+            hails: 0,
             queried: now,
             is_hailing: false,
             is_entry_heard: false,
@@ -192,18 +201,20 @@ impl Health {
 
     /// Whether to ping the entry now, in place of a probe or a query.
     pub fn hails(&mut self, timeout: Duration, turn: &mut Turn) -> bool {
-        let hails = if self.is_silent() { self.is_due(turn) } else { turn.reached(self.hail_at) };
-        if hails && self.is_silent() {
+        if self.is_silent() && self.is_due(turn) {
             self.probe(timeout, None, turn);
             self.is_hailing = true;
-        } else if hails {
-            self.hail_at = turn.after(timeout);
+        }
+        let hails = turn.reached(self.hail_at);
+        if hails {
+            (self.hail_at, self.hails) =
+                (turn.after(timeout * (1 << self.hails)), MOST_HAIL_DOUBLINGS.min(self.hails + 1));
         }
         hails
     }
 
     pub fn heard_relay(&mut self, hop: usize, turn: &mut Turn) {
-        self.is_entry_heard = true;
+        (self.is_entry_heard, self.hails) = (true, 0);
         // The probe that the ping stood for may leave now.
         if std::mem::take(&mut self.is_hailing) && self.is_silent() {
             (self.awaited, self.probe_at) = (false, turn.after(Duration::ZERO));
@@ -218,12 +229,20 @@ impl Health {
 
     /// Takes the time that a round trip had to spare, and returns whether it was late by more than jitter.
     pub fn timed(&mut self, slack_us: i32, turn: &mut Turn) -> bool {
+        self.timed_in(None, slack_us, turn)
+    }
+
+    /// The same for one that may have left at some time into a queue that many share. That excuses it, unless she already
+    /// knew of a late one then.
+    pub fn timed_in(&mut self, queue: Option<Stamp>, slack_us: i32, turn: &mut Turn) -> bool {
         let surprise = self.slack.is_surprise(slack_us);
+        self.surprised = self.surprised.or(Some(turn.now)).filter(|_| surprise);
+        let is_excused = queue.zip(self.surprised).is_some_and(|(left, known)| left < known);
         if !surprise {
             self.slack.learn(slack_us);
         }
         // The planted bug sends on through a detour, which probes would stop as well as the count does.
-        if surprise && !planted(Fault::PayloadAfterCount) {
+        if surprise && !is_excused && !planted(Fault::PayloadAfterCount) {
             self.doubt(turn);
             self.last_miss_us = Some(slack_us);
         }
@@ -289,6 +308,16 @@ impl Health {
         let asks = (self.queried < self.last_heard || turn.reached(self.queried + gathering)) && budget.take(turn);
         self.queried = if asks { turn.now } else { self.queried };
         asks
+    }
+
+    /// Takes a probe that was late in a queue which many share, and has another follow. Returns false if it has been
+    /// unfit for too long for that.
+    pub fn sits_out(&mut self, turn: &mut Turn) -> bool {
+        let sits_out = turn.now < self.doubted + SHARED_QUEUE_PATIENCE;
+        if sits_out {
+            (self.awaited, self.probe_at) = (false, turn.back_off(FIRST_GAP, 0, LONGEST_GAP));
+        }
+        sits_out
     }
 
     pub fn is_due(&self, turn: &mut Turn) -> bool {

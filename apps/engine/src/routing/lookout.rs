@@ -209,7 +209,7 @@ impl Lookout {
     }
 
     /// Whether a probe is due, and its price. A circuit that `is_unfit` gets probes anyway, except in quiet time.
-    pub fn probe_due(&mut self, is_unfit: bool, has_met_queues: bool, turn: &mut Turn) -> Option<Price> {
+    pub fn probe_due(&mut self, is_unfit: bool, is_in_a_crowd: bool, turn: &mut Turn) -> Option<Price> {
         self.doubts.retain(|doubt| !turn.reached(doubt.until));
         let (cells, may_be_shift) = (self.wanted_cells(), self.may_be_shift());
         (cells.is_some() || may_be_shift).then(|| turn.reached(self.probe_at)).filter(|is_due| *is_due)?;
@@ -218,11 +218,14 @@ impl Lookout {
         let is_first_look = self.spell.as_ref().is_some_and(|spell| (spell.looks, spell.unanswered) == (1, 0));
         let (gap, price) = match cells {
             _ if is_steady && may_be_shift => (GAP, Some(Price::Usual)),
-            None => (GAP, (is_first_look && !is_unfit).then_some(Price::Usual)),
+            None => (GAP, (is_first_look && !is_unfit && !is_in_a_crowd).then_some(Price::Usual)),
             Some(cells @ 2..) if self.spell.is_none() && !is_unfit => (GAP.min(PIECE_TIME / cells), Some(Price::Usual)),
-            Some(_) if !is_unfit => (SLOW_GAP, Some(Price::Usual)),
+            // In a crowd her next message will most likely do.
+            Some(_) if !is_unfit => {
+                (SLOW_GAP, (!is_in_a_crowd || self.began + DRAINED <= turn.now).then_some(Price::Usual))
+            }
             // In an overload even one from each client does harm.
-            Some(_) => (SLOW_GAP, (!has_met_queues && turn.reached(self.began + DRAINED)).then_some(Price::High)),
+            Some(_) => (SLOW_GAP, (!is_in_a_crowd && turn.reached(self.began + DRAINED)).then_some(Price::High)),
         };
         self.probe_at = turn.after(gap);
         self.spell.iter_mut().for_each(|spell| spell.unanswered = spell.unanswered.saturating_add(1));

@@ -1,5 +1,7 @@
 //! How far a client has got toward its next circuit, and what it remembers of earlier goals.
 
+use std::time::Duration;
+
 use alibi_base::{Hash, Peer, Stamp};
 use alibi_onion::survey::{Answer, Challenge};
 use alibi_onion::{LinkId, Outgoing, Purpose};
@@ -153,11 +155,14 @@ impl Progress {
         }
     }
 
-    /// Whether this is that entry's answer, and has come sooner than one from the route's far end should.
-    pub fn is_prompt_hail(&self, datagram: &[u8], link: Link, now: Stamp) -> bool {
+    /// Whether this is that entry's answer, and has come about as soon as its quickest, or else as one from halfway along the
+    /// route should.
+    pub fn is_prompt_hail(&self, datagram: &[u8], link: Link, no_queue: Duration, now: Stamp) -> bool {
         let (Activity::Drawn { choice, .. }, Some(hail)) = (&self.activity, &self.hail) else { return false };
+        let least = self.chooser.as_ref().and_then(|chooser| chooser.least_ping(&hail.relay.key));
+        let usual = least.map_or(choice.predicted_rtt() / 2, |least| least + no_queue);
         Answer::decode(datagram).is_some_and(|answer| answer.nonce == hail.nonce)
-            && hail.sent.is_some_and(|sent| now < sent + choice.predicted_rtt() * link.first_rtts())
+            && hail.sent.is_some_and(|sent| now < sent + usual * link.first_rtts())
     }
 
     pub fn scout_answered(&mut self, datagram: &[u8], link: Link, now: Stamp) {

@@ -29,6 +29,7 @@ use self::pairs::Arrival;
 pub use self::passage::Passage;
 pub use self::route::Route;
 use self::transmit::Onion;
+use crate::crowd::{Advice, Tolerance};
 pub use crate::frame::Trip;
 use crate::frame::{Frame, Left, frames};
 pub use crate::hop::{Cause, Hop};
@@ -46,6 +47,8 @@ const CONFIRM_DELAY: Duration = Duration::from_millis(20);
 const IDLE_MARGIN: Duration = Duration::from_secs(30);
 /// A probe's time-out, as a multiple of the time after which a cell is late.
 const PROBE_GRACES: u32 = 5;
+/// A ping that has been unanswered for this long may be forgotten.
+const PING_LIFE: Duration = Duration::from_secs(3);
 /// Requests tell the endpoint the gap in 16 bits of microseconds.
 const LONGEST_GAP: Duration = Duration::from_micros(u16::MAX as u64);
 
@@ -82,6 +85,10 @@ pub struct ClientCircuit {
     /// The time that her clock has missed by that one, since the endpoint was last heard.
     missed_us: u64,
     handshake: Option<Box<HandshakeTimes>>,
+    /// Her cells say how long after this they left, unless she has no tolerance for them.
+    built: Stamp,
+    tolerance: Option<Tolerance>,
+    advice: Option<Advice>,
 }
 
 enum State {
@@ -95,8 +102,24 @@ enum State {
 #[derive(Default)]
 struct Ping {
     wanted: bool,
-    /// The latest one's value, and when it left.
-    sent: Option<(u32, Stamp)>,
+    /// The value of the first that is unanswered and of the latest, and when each left. Behind a long queue, the first
+    /// is answered only after others have left.
+    sent: [Option<(u32, Stamp)>; 2],
+}
+
+impl Ping {
+    fn leave(&mut self, value: u32, now: Stamp) {
+        let first = self.sent[0].filter(|(_, left)| now < *left + PING_LIFE).or(self.sent[1]);
+        (self.wanted, self.sent) = (false, [first, Some((value, now))]);
+    }
+
+    /// When the ping with this value left. It is answered once, and those before it count as lost.
+    fn answered(&mut self, value: u32) -> Option<Stamp> {
+        let place = self.sent.iter().rposition(|sent| sent.is_some_and(|(ours, _)| ours == value))?;
+        let (_, left) = self.sent[place]?;
+        self.sent[..=place].fill(None);
+        Some(left)
+    }
 }
 
 impl ClientCircuit {
@@ -141,6 +164,9 @@ impl ClientCircuit {
             answer_reading: None,
             missed_us: 0,
             handshake: None,
+            built: now,
+            tolerance: None,
+            advice: None,
         })
     }
 
@@ -197,6 +223,16 @@ impl ClientCircuit {
     /// Whether any hop has answered the create as soon as was expected, since this was last asked.
     pub fn take_prompt(&mut self) -> bool {
         std::mem::take(&mut self.prompt)
+    }
+
+    /// Has her cells [tell the endpoint of queues](crate::crowd). With `None` they tell nothing.
+    pub fn set_tolerance(&mut self, tolerance: Option<Tolerance>) {
+        self.tolerance = tolerance;
+    }
+
+    /// The endpoint's latest advice, if any has come since this was last asked.
+    pub fn take_advice(&mut self) -> Option<Advice> {
+        self.advice.take()
     }
 
     /// What the entry's numbering of its cells shows of the client's own link.
@@ -501,6 +537,7 @@ impl ClientCircuit {
                 }
                 Frame::Answer(answer) if stamps.is_empty() => _ = self.answered(now, &answer),
                 Frame::Control(fragment) => self.shared.events.extend(self.inbound.add(fragment).map(Event::Control)),
+                Frame::Advice(advice) => self.advice = Some(advice),
                 Frame::Close { reason } => {
                     self.end(Ending::Endpoint { reason });
                     break;
@@ -528,7 +565,7 @@ impl ClientCircuit {
 
     fn note(&mut self, now: Stamp, hop: usize, note: Note) -> Option<()> {
         if let Note::Ping(value) = note {
-            let (_, left) = self.pings[hop].sent.take_if(|(ours, _)| *ours == value)?;
+            let left = self.pings[hop].answered(value)?;
             self.shared.events.push_back(Event::Pong { hop, rtt: now.at_most_since(left) });
         }
         if note == Note::Crowded {

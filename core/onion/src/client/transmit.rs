@@ -7,6 +7,7 @@ use super::flight::Flight;
 use super::pairs::Departure;
 use super::{ClientCircuit, State};
 use crate::channel::Channel;
+use crate::crowd::Sent;
 use crate::frame::{Draft, Frame};
 use crate::layer::{CELL, Note};
 use crate::link::{Onward, Signal};
@@ -136,7 +137,7 @@ impl ClientCircuit {
     fn send_pings(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
         for (hop, ping) in self.pings.iter_mut().enumerate().filter(|(_, ping)| ping.wanted) {
             let value = self.rng.random();
-            (ping.wanted, ping.sent) = (false, Some((value, now)));
+            ping.leave(value, now);
             self.onion.tell_relay(hop, Note::Ping(value), out);
         }
     }
@@ -172,6 +173,10 @@ impl ClientCircuit {
         out: &mut impl FnMut(Outgoing<'_>),
     ) {
         self.outbound.fill(draft);
+        if let Some(tolerance) = self.tolerance {
+            let at_us = now.at_least_since(self.built).as_micros() as u32;
+            draft.offer(&Frame::Sent(Sent { at_us, tolerance }));
+        }
         (self.confirm_by, self.last_sent) = (None, now);
         self.onion.send(&mut draft.cell, draft.depth, told, tag, out);
     }

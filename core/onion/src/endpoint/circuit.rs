@@ -11,6 +11,7 @@ use super::{Event, Handle};
 use crate::channel::{Channel, Seed};
 use crate::client::Trip;
 use crate::create::{Check, Greeting, Opened, UNCONFIRMED_TIMEOUT};
+use crate::crowd::{Advice, Crowd, Voter};
 use crate::frame::{Draft, Frame, Left, frames};
 use crate::layer::{CELL, CREATED};
 use crate::link::{Link, Signal};
@@ -38,6 +39,7 @@ pub struct Arrival<'a, T> {
     /// Whether the endpoint can afford to buffer more.
     pub has_room: bool,
     pub events: &'a mut VecDeque<Event<T>>,
+    pub crowd: &'a mut Crowd,
 }
 
 /// Kept until the client's first cell, in case the create comes again. Only answers to early cells are sent before that.
@@ -63,6 +65,7 @@ pub struct Circuit {
     questions: Questions,
     owes_answer: bool,
     pacer: Pacer,
+    voter: Voter,
     /// Whether a query has come since it last sent.
     was_queried: bool,
     pub outbound: control::Outbound,
@@ -99,6 +102,7 @@ impl Circuit {
             questions: Questions::default(),
             owes_answer: false,
             pacer: Pacer::for_cells(),
+            voter: Voter::default(),
             was_queried: false,
             outbound: control::Outbound::new(),
             inbound: control::Inbound::default(),
@@ -191,6 +195,7 @@ impl Circuit {
                 self.questions.note(now, question);
                 self.owes_answer |= question.wants_answer;
             }
+            Frame::Sent(sent) => arrival.crowd.hear(&mut self.voter, sent, now),
             Frame::Control(fragment) if arrival.has_room => {
                 arrival.events.push_back(Event::Control { circuit, message: self.inbound.add(fragment)? });
             }
@@ -243,7 +248,7 @@ impl Circuit {
         }
     }
 
-    pub fn transmit(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
+    pub fn transmit(&mut self, now: Stamp, advice: Advice, out: &mut impl FnMut(Outgoing<'_>)) {
         let (shape, left) = (self.mode.shape, Left::from_us(raw_us(now)));
         if let Some(building) = &mut self.building {
             while building.early.owes_cell() && self.outbound.claim_cell(now) {
@@ -264,6 +269,7 @@ impl Circuit {
                 answer.take_if(|answer| draft.try_push(answer));
                 self.notices.fill(&mut draft);
                 self.outbound.fill(&mut draft);
+                draft.offer(&Frame::Advice(advice));
                 send(&mut self.layer, &mut self.link, &mut draft, tag, out);
             }
         }
@@ -279,6 +285,7 @@ impl Circuit {
             }
             self.notices.fill(&mut draft);
             self.outbound.fill(&mut draft);
+            draft.offer(&Frame::Advice(advice));
             send(&mut self.layer, &mut self.link, &mut draft, 0, out);
         }
     }

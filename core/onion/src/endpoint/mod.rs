@@ -16,6 +16,7 @@ use rand::CryptoRng;
 use self::circuit::{Arrival, Circuit, Mode};
 use crate::client::{Cause, Trip};
 use crate::create::{Create, EndpointOrders, Gate, Welcome};
+use crate::crowd::Crowd;
 use crate::early::Overtakers;
 use crate::frame::Left;
 use crate::packet::{Cell, Kind, get, parse_header};
@@ -119,6 +120,7 @@ pub struct Endpoint<T> {
     loose: Loose,
     overtakers: Overtakers,
     events: VecDeque<Event<T>>,
+    crowd: Crowd,
     rejected: Rejected,
     in_place: bool,
     /// The first time that it was given.
@@ -157,6 +159,7 @@ impl<T> Endpoint<T> {
             loose: Loose::default(),
             overtakers: Overtakers::default(),
             events: VecDeque::new(),
+            crowd: Crowd::default(),
             rejected: Rejected::default(),
             in_place: true,
             started: None,
@@ -217,9 +220,9 @@ impl<T> Endpoint<T> {
             return false;
         }
         let (has_room, mut taken) = (self.has_room(), false);
-        let destroyed = self.change(handle, |circuit, events| {
+        let destroyed = self.change(handle, |circuit, events, crowd| {
             let receive = if kind == Kind::Early { Circuit::receive_early } else { Circuit::receive };
-            taken = receive(circuit, cell, &mut Arrival { now, handle, tag, has_room, events }).is_some();
+            taken = receive(circuit, cell, &mut Arrival { now, handle, tag, has_room, events, crowd }).is_some();
             Ok(circuit.destroyed)
         });
         if destroyed == Ok(true) {
@@ -289,13 +292,13 @@ impl<T> Endpoint<T> {
     pub fn reply(&mut self, circuit: Handle, trip: Trip, reply: Vec<u8>) -> Result<(), SendError> {
         SendError::check_length(&reply, MAX_MESSAGE_BYTES)?;
         self.has_room().then_some(()).ok_or(SendError::Full)?;
-        self.change(circuit, |circuit, _| circuit.reply(trip, reply))
+        self.change(circuit, |circuit, _, _| circuit.reply(trip, reply))
     }
 
     /// Queues a message for the circuit's next cells, or for its deadline if none leaves sooner.
     pub fn send_control(&mut self, circuit: Handle, message: Vec<u8>, deadline: Stamp) -> Result<(), SendError> {
         self.has_room().then_some(()).ok_or(SendError::Full)?;
-        self.change(circuit, |circuit, _| circuit.outbound.push(message, deadline))
+        self.change(circuit, |circuit, _, _| circuit.outbound.push(message, deadline))
     }
 
     /// Tells the client the reason, and gives `Closed`.
@@ -360,7 +363,7 @@ impl<T> Endpoint<T> {
         self.buffered_bytes -= entry.circuit.buffered_bytes();
         let is_held = !self.in_place && entry.circuit.carries_payload();
         if !is_held {
-            entry.circuit.transmit(now, out);
+            entry.circuit.transmit(now, self.crowd.advice(), out);
         }
         self.buffered_bytes += entry.circuit.buffered_bytes();
         entry.touched = false;
@@ -378,14 +381,14 @@ impl<T> Endpoint<T> {
     fn change<R>(
         &mut self,
         handle: Handle,
-        step: impl FnOnce(&mut Circuit, &mut VecDeque<Event<T>>) -> Result<R, SendError>,
+        step: impl FnOnce(&mut Circuit, &mut VecDeque<Event<T>>, &mut Crowd) -> Result<R, SendError>,
     ) -> Result<R, SendError> {
         let entry = self.entries.get_mut(&handle).ok_or(SendError::NotOpen)?;
         if !std::mem::replace(&mut entry.touched, true) {
             self.touched.push(handle);
         }
         self.buffered_bytes -= entry.circuit.buffered_bytes();
-        let result = step(&mut entry.circuit, &mut self.events);
+        let result = step(&mut entry.circuit, &mut self.events, &mut self.crowd);
         self.buffered_bytes += entry.circuit.buffered_bytes();
         result
     }

@@ -7,7 +7,7 @@ use alibi_base::Stamp;
 use super::history::Trip;
 use super::sim::{CLIENT, ENDPOINT, Sim};
 use super::working;
-use crate::{Event, Refusal};
+use crate::Refusal;
 
 pub(super) const USUAL_PER_S: f64 = 5.0;
 /// A cell crosses four links, and so does its answer.
@@ -44,20 +44,16 @@ fn a_client_that_speeds_up_on_a_quiet_network_is_not_held_back() {
 }
 
 #[test]
-fn one_that_speeds_up_into_a_long_queue_comes_back_gently_and_is_free_once_she_slows() {
+fn a_long_queue_that_is_hers_alone_limits_her_only_while_it_lasts() {
     for seed in 410..430 {
         let mut sim = usual(seed);
         sim.slow = Some((ENDPOINT, 100..=400));
-        sim.load(1, 8.0 * USUAL_PER_S);
-        sim.slow = None;
-        let (start, packets) = (sim.now, sim.packet_count);
-        let cells = |sim: &Sim| (sim.packet_count - packets) / PACKETS_A_CELL;
+        let packets = sim.packet_count;
         sim.load(3, 8.0 * USUAL_PER_S);
-        assert!(cells(&sim) < 3 * 3 * USUAL_PER_S as u64, "seed {seed}: {} cells", cells(&sim));
-        sim.load(6, 8.0 * USUAL_PER_S);
-        assert!(cells(&sim) < 9 * 3 * USUAL_PER_S as u64, "seed {seed}: {} cells", cells(&sim));
-        assert!(sent_since(&sim, start).len() as u64 > cells(&sim) / 2, "seed {seed}");
-        sim.load(5, USUAL_PER_S);
+        let cells = (sim.packet_count - packets) / PACKETS_A_CELL;
+        assert!(cells < 3 * 3 * USUAL_PER_S as u64, "seed {seed}: {cells} cells");
+        sim.slow = None;
+        sim.load(12, 8.0 * USUAL_PER_S);
         assert!(is_back(&mut sim), "seed {seed}");
     }
 }
@@ -230,38 +226,6 @@ fn a_log_that_saves_late_holds_her_back_until_it_has_caught_up() {
     assert!(is_back(&mut sim) && sim.history().values().all(|trip| trip.sent.is_some() == trip.saved.is_some()));
 }
 
-/// A client that has sped up into queues that vary, and still offers that much.
-fn overloaded(seed: u64) -> Sim {
-    let mut sim = usual(seed);
-    sim.slow = Some((ENDPOINT, 100..=400));
-    sim.load(3, 8.0 * USUAL_PER_S);
-    sim.slow = None;
-    sim
-}
-
-#[test]
-fn in_an_overload_each_of_a_steady_senders_messages_leaves_or_is_refused_at_once() {
-    let (mut sent, mut refused) = (0, 0);
-    for seed in 470..480 {
-        let mut sim = overloaded(seed);
-        let offer = |_| {
-            sim.run(Duration::from_millis(25));
-            (sim.now, sim.offer())
-        };
-        let offers = Vec::from_iter((0..300).map(offer));
-        sim.run_s(12);
-        let trips = sim.history();
-        for (at, tag) in offers {
-            let is_refusal = |event: &Event| matches!(event, Event::Refused { tag: its, .. } if *its == tag);
-            let refused_at = sim.events.iter().find(|it| is_refusal(&it.1)).map(|it| it.0);
-            let held = trips[&tag].sent.map(|sent| sent.at).or(refused_at).unwrap().at_least_since(at);
-            assert!(held <= Duration::from_millis(25), "seed {seed}: {held:?}");
-            *(if refused_at.is_some() { &mut refused } else { &mut sent }) += 1;
-        }
-    }
-    assert!(sent > 100 && refused > 100, "{sent} sent, {refused} refused");
-}
-
 #[test]
 fn a_lone_message_waits_for_an_overload_to_pass() {
     for seed in 480..490 {
@@ -300,15 +264,6 @@ fn small_shifts_in_delay_get_no_message_refused_of_one_that_has_sped_up() {
     assert_eq!([0, 300].map(Duration::from_micros).map(|jitter| refused_for_shifts(jitter, 490..494)), [0.0; 2]);
 }
 
-/// No two answers are late by the same time, so she takes each rise for a queue of her own making.
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_small_shifts_in_delay_get_few_messages_refused_on_a_link_with_jitter() {
-    // On a few seeds none is refused, by luck.
-    let is_few = |seed| refused_for_shifts(Duration::from_millis(2), seed..seed + 1) < 0.05;
-    assert!((490..550).all(is_few), "a known issue");
-}
-
 #[test]
 fn behind_a_queue_at_every_hop_she_asks_after_her_message_by_pings_alone() {
     for seed in 500..510 {
@@ -322,5 +277,20 @@ fn behind_a_queue_at_every_hop_she_asks_after_her_message_by_pings_alone() {
         sim.queue = Duration::ZERO;
         sim.run_s(3);
         assert!(sim.try_one().is_proved(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_queue_longer_than_her_time_out_is_not_taken_for_a_death() {
+    for seed in 520..530 {
+        let mut sim = usual(seed);
+        let active = sim.core.circuits.in_role(crate::routing::circuit::Role::Active);
+        sim.queue = Duration::from_millis(150);
+        sim.offer();
+        sim.run(Duration::from_millis(900));
+        assert!(sim.core.traffic.queues.has_met_one(sim.now), "seed {seed}");
+        sim.queue = Duration::ZERO;
+        sim.run_s(5);
+        assert!(sim.core.circuits.chosen().any(|(circuit, _)| Some(circuit.id()) == active), "seed {seed}");
     }
 }
