@@ -15,7 +15,7 @@ One program, with a cargo feature `nodes`. What differs is in a few modules with
 | The log's calls without its server | Splitting the crate was begun and dropped: `calls.rs` names `Legacy`, which names the store's `Segment`, and five more files mix a call with its handler. | The server is compiled and not linked. The macOS program has no symbol of `openraft::core`, `object_store` or the log's machine. The split is still worth making, for the time of a build. |
 | Apple's frameworks | The S3 and cosigner clients name two, and there is no SDK. | Stand-ins with no symbols. The link then fails if the program could reach one, and the result needs only `libSystem`. |
 | A second UDP socket, or one with seams | A second would repeat the batching and the lab's seam. | One. Only the wait, the waker and the kernel's stamps differ. |
-| TCP | It compiles, and counts a resend for every byte, so nothing could be proved over it. | It is off, since payload must not leave unproved without her consent. |
+| TCP | Windows and macOS each have a count of resends, which could not be tried. | Neither is read. The engine treats the link as it does an HTTP proxy, and a resend is counted for every byte besides. |
 | Locks on a file that others read | Windows' locks are mandatory, so a second command could not read the first one's ledger. Wine lets it. | One byte far past the end is locked, as SQLite does. |
 | Locks on a folder | Windows has none. A lock file inside would keep the folder from being renamed. A mode of sharing keeps others from listing it. | A named event, after the folder's file number. It does not reach across machines. |
 | Who may read her home | A folder's inherited list is not enough if she names a folder that exists. | Each new file and folder gets a list with her alone. |

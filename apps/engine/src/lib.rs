@@ -5,8 +5,8 @@
 //!
 //! A host, such as a phone's, does what `Driver` in `alibi-client` does:
 //!
-//! 1. It makes one [`DriverState`], and [`Core::new`] from a [`Profile`] and all that was [`Kept`]. Until its clock has been
-//!    tested on real machines, the profile's timing must be `Echo`, and it must leave [`DriverState::has_tcp`] false.
+//! 1. It makes one [`DriverState`], and [`Core::new`] from a [`Profile`] and all that was [`Kept`]. Until its clock and its
+//!    TCP have been tested on real machines, the profile's timing must be `Echo`, and [`DriverState::counts_resends`] false.
 //! 2. It passes each datagram to [`Core::receive`], and each request to [`Core::offer`].
 //! 3. After those, and whenever the time that it was last given has come, it calls [`Core::advance`] and then
 //!    [`Core::transmit`], and sends the packets at once.

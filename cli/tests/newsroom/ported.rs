@@ -11,7 +11,7 @@ use alibi_base::files;
 use serde_json::Value;
 
 use crate::common::gate::Gate;
-use crate::common::{BUREAU, FAR, PLACE, eventually, preload};
+use crate::common::{BUREAU, FAR, PLACE, echo_service, eventually, preload};
 use crate::{Newsroom, STORY, files_under, ids, noise};
 
 /// Names that Linux takes, and Windows reads as a device, a stream, or another's.
@@ -78,7 +78,7 @@ fn page_of(room: &mut Newsroom, line: &str) -> String {
 
 /// Returns the certificate of an item that she has sent at one go.
 fn a_reporter_and_her_editor_do_their_whole_job(runner: &str, variable: &str) -> (Newsroom, Value) {
-    let mut room = Newsroom::start();
+    let mut room = Newsroom::with_services(&format!("services.echo.address = \"{}\"", echo_service()));
     let (listed, invitation) = (room.move_inbox(), room.network.invite("wanda"));
     let gate = Gate::start(&listed, room.inbox.clone());
     fs::create_dir(room.path("odd")).unwrap();
@@ -150,7 +150,7 @@ fn a_reporter_and_her_editor_do_their_whole_job(runner: &str, variable: &str) ->
 #[ignore = "needs Wine, MinGW, and the program for Windows in ALIBI_TEST_WINDOWS"]
 fn on_windows() {
     let wine = Wine::boot();
-    let (room, certificate) = a_reporter_and_her_editor_do_their_whole_job(&wine.runner(), "ALIBI_TEST_WINDOWS");
+    let (mut room, certificate) = a_reporter_and_her_editor_do_their_whole_job(&wine.runner(), "ALIBI_TEST_WINDOWS");
     let circuits = certificate["log"]["word"]["circuits"].as_array().unwrap();
     assert!(
         !circuits.is_empty() && circuits.iter().all(|it| it["way"]["timing"] == "echo" && it["way"]["link"] == "udp")
@@ -171,6 +171,14 @@ fn on_windows() {
         written.len() == NAMES.len() && NAMES[..4].iter().all(|name| !written.iter().any(|it| it == name)),
         "{written:?}"
     );
+
+    // Over TCP nothing leaves without her consent, and nothing is Proved with it.
+    let no_udp = preload(&room.path(""), "newsroom/no_udp.c").display().to_string();
+    room.network.environment = Box::new(move |_| vec![("LD_PRELOAD", no_udp.clone())]);
+    let send = |more: &str| format!("send --home wanda --service echo{more} hello");
+    assert_eq!(room.until(&send(""), |told| told.to_string().contains("only TCP reaches"))["delivery"], "not_sent");
+    let sent = room.until(&send(" --anyway"), |told| told["delivery"] == "delivered" && told["saved"] == true);
+    assert!(sent["verdict"] == "unproved" && sent["ok"] == false, "{sent}");
 }
 
 #[test]
