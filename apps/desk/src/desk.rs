@@ -13,7 +13,6 @@ use alibi_log::Shards;
 use alibi_parcel::make_folder;
 use alibi_protocol::mail::{ItemId, Shelf};
 use alibi_records::{Disowned, Network};
-use alibi_rpc::Node;
 use anyhow::Context;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -141,7 +140,7 @@ impl Desk {
         let shards = Shards::find(&self.network, &self.identity).await?;
         shards.keep_keys(&self.home)?;
         let (newsroom, replicas) = (newsroom(&shards, reporters).await?, shards.directory.members());
-        let node = Node::caller(&self.identity, replicas.first().context("the directory has no replica")?.address)?;
+        let node = alibi_log::roaming_caller(&self.network, &self.identity)?;
         let bureau =
             |(name, instances): (&String, &Vec<_>)| Bureau::new(name.clone(), instances, &replicas, node.clone());
         Ok(Connection { bureaus: newsroom.bureaus.iter().map(bureau).collect(), shards, newsroom })

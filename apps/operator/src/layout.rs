@@ -51,6 +51,9 @@ pub struct Site {
     /// host of which it is true. See `journal/stages.md` and `journal/figures-of-stages.md`.
     #[serde(default)]
     pub steady: bool,
+    /// For an endpoint: see [`alibi_endpoint::Config::web_exit_ports`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub web_exit_ports: Vec<std::num::NonZeroU16>,
     /// For an endpoint.
     #[serde(default)]
     pub services: BTreeMap<String, Service>,
@@ -198,6 +201,7 @@ impl Layout {
             (seen.is_empty(), "it lists no node"),
             (self.log_shards.iter().any(Vec::is_empty), "a log shard has no replica"),
             (self.landmarks.iter().any(|site| !site.services.is_empty()), "only an endpoint has services"),
+            (self.landmarks.iter().any(|site| !site.web_exit_ports.is_empty()), "only an endpoint has a web exit"),
             (self.endpoints.iter().any(|site| site.services.is_empty()), "an endpoint lists no service"),
         ];
         faults.iter().find(|(found, _)| *found).map_or(Ok(()), |(_, why)| Err(BadInput::new(why)))

@@ -60,7 +60,7 @@ pub fn init(layout: &Layout, path: &Path) -> anyhow::Result<Vec<Home>> {
     let witnesses = new_keys(&layout.witnesses());
     let folder = Folder::create(path, network, witnesses.iter().map(|(_, peer)| *peer).collect())?;
     let Made { members, mut homes } = make(&folder.hosts(), layout, 0)?;
-    let config = alibi_directory::Config { founders: members };
+    let config = alibi_directory::Config { founders: members, ..Default::default() };
     for (identity, peer) in &replicas {
         let home = folder.hosts().add(Program::Directory, peer.address, identity, &config)?;
         alibi_directory::create(&home)?;
@@ -95,6 +95,8 @@ fn make(homes: &Homes, layout: &Layout, first_shard: u16) -> anyhow::Result<Made
             (Identity::generate(), Role::Landmark { surveyed: site.surveyed(), steady: site.steady });
         let config = alibi_relay::Config {
             tcp_443: false,
+            outside_port: None,
+            ask_router: false,
             listen: site.address,
             position: site.place,
             capacity: LANDMARK_CAPACITY,
@@ -109,8 +111,14 @@ fn make(homes: &Homes, layout: &Layout, first_shard: u16) -> anyhow::Result<Made
     for site in &layout.endpoints {
         let (identity, role) =
             (Identity::generate(), Role::Endpoint { surveyed: site.surveyed(), steady: site.steady });
-        let services = site.services.clone();
-        let config = alibi_endpoint::Config { listen: site.address, position: site.place, threads: None, services };
+        let (services, web_exit_ports) = (site.services.clone(), site.web_exit_ports.clone());
+        let config = alibi_endpoint::Config {
+            listen: site.address,
+            position: site.place,
+            threads: None,
+            web_exit_ports,
+            services,
+        };
         made.homes.push(homes.add(Program::Endpoint, site.address, &identity, &config)?);
         made.members.push(Member { key: identity.public(), name: site.name.clone(), role });
     }

@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::net::SocketAddr;
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -38,10 +39,19 @@ pub struct Start {
     /// The address to listen on, for both UDP and TCP [first start: 0.0.0.0:7400]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
-    /// Also listen on TCP port 443, for reporters whose networks pass only the web
+    /// The port at which others reach it, if your router forwards another than the one at which it listens
+    #[arg(long, value_name = "PORT")]
+    outside_port: Option<NonZeroU16>,
+    /// Ask your home router to forward the port, by UPnP
+    #[arg(long)]
+    ask_router: bool,
+    /// Stop asking the router
+    #[arg(long, conflicts_with = "ask_router")]
+    no_ask_router: bool,
+    /// Also listen on TCP port 443 if it may, for reporters whose networks pass only the web [first start: if that is free]
     #[arg(long)]
     tcp_443: bool,
-    /// Give port 443 up again
+    /// Leave port 443 alone
     #[arg(long, conflicts_with = "tcp_443")]
     no_tcp_443: bool,
     /// The most megabits a second to send [first start: 20]
@@ -84,10 +94,13 @@ pub fn run(Command::Relay { action, start }: Command) -> anyhow::Result<ExitCode
 fn relay(start: Start) -> anyhow::Result<ExitCode> {
     let Start { home, network, place, listen, rate_mbit, monthly_gb, no_monthly_cap, operator_key, .. } = start;
     let tcp_443 = (start.tcp_443 || start.no_tcp_443).then_some(start.tcp_443);
+    let (outside_port, ask_router) =
+        (start.outside_port, (start.ask_router || start.no_ask_router).then_some(start.ask_router));
     let (home, place) = (super::service::own_home(home)?, place.as_deref().map(alibi_places::locate).transpose()?);
     let monthly_gb = (no_monthly_cap || monthly_gb.is_some()).then_some(monthly_gb);
     let position = place.as_ref().map(|place| place.point);
-    Settings { network, position, listen, tcp_443, rate_mbit, monthly_gb, operator_key }.apply(&home)?;
+    Settings { network, position, listen, outside_port, ask_router, tcp_443, rate_mbit, monthly_gb, operator_key }
+        .apply(&home)?;
     if let Some(place) = place {
         tracing::info!("the relay's place is {}", place.name);
         if place.name != place.point.to_string() {

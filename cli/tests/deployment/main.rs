@@ -4,8 +4,10 @@ mod addresses;
 mod bureaus;
 #[path = "../common/mod.rs"]
 mod common;
+mod homes;
 mod links;
 mod ways;
+mod web;
 
 use std::fs::{self, Permissions};
 use std::io::{BufRead, BufReader};
@@ -24,6 +26,8 @@ struct Internet {
     network: Network,
     /// It ends when its input is dropped.
     router: Child,
+    /// Whether the directory leaves port 443 to other programs on its hosts.
+    leaves_443: bool,
 }
 
 impl Internet {
@@ -32,7 +36,7 @@ impl Internet {
         router.args(["--map-root-user", "--mount", "--net", "sh", "-c", include_str!("internet.sh")]);
         let mut router = router.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         assert!(BufReader::new(router.stdout.take().unwrap()).lines().next().is_some(), "no internet was built");
-        Self { network: Network::empty(Ipv4Addr::UNSPECIFIED, THIS_BUILD.into()), router }
+        Self { network: Network::empty(Ipv4Addr::UNSPECIFIED, THIS_BUILD.into()), router, leaves_443: false }
     }
 
     /// The command that enters the router.
@@ -96,6 +100,10 @@ impl Internet {
         {
             let (host, node) = home.split_once("198.51.100.").unwrap().1.split_once('/').unwrap();
             let program = node.split_once('-').unwrap().0;
+            if self.leaves_443 && program == "directory" {
+                let path = self.network.path(home).join("node.toml");
+                fs::write(&path, fs::read_to_string(&path).unwrap().replace("tcp_443 = true", "")).unwrap();
+            }
             self.on(host.parse().unwrap()).spawn(&format!("{host}-{node}"), &[program, "--home", home]);
         }
         self.on(1).spawn("inbox", &["inbox", "--folder", "inbox"]);
@@ -145,6 +153,19 @@ fn every_role_runs_behind_nat_and_a_reporter_with_only_ipv6_is_served() {
 }
 
 impl Internet {
+    fn at_router(&self, line: &str) {
+        let entered = format!("{} sh -c \"$0\"", self.enter());
+        assert!(Command::new("sh").args(["-c", &entered, line]).status().unwrap().success(), "{line}");
+    }
+
+    /// Runs a program in Python at the router, or where `wrapper` takes it, and waits until it is ready. It gets a folder of its name.
+    fn serve(&mut self, name: &str, wrapper: &str, program: &str) {
+        let line = format!("exec {} {wrapper} python3 -c \"$0\" '{}'", self.enter(), self.network.path(name).display());
+        self.network.program = "sh".into();
+        self.network.spawn(name, &["-c", &line, program]);
+        self.network.await_log(name, "ready");
+    }
+
     /// What a line of shell prints on this host.
     fn shell(&self, host: u8, line: &str) -> String {
         let enter =

@@ -30,10 +30,11 @@ impl Internet {
 #[ignore = "needs iproute2, nftables and user namespaces"]
 fn she_joins_and_proves_where_only_port_443_is_open_and_her_proxy_waits_out_a_portal() {
     let mut internet = Internet::start();
+    internet.leaves_443 = true;
     internet.found();
     for host in 1..=4 {
         let (name, network) = (format!("volunteer-{host}"), "alibi-network/network.toml");
-        let options = ["--network", network, "--place", PLACE, "--listen", "0.0.0.0:7401", "--tcp-443"];
+        let options = ["--network", network, "--place", PLACE, "--listen", "0.0.0.0:7401"];
         internet
             .on(host)
             .spawn(&name, &[&["relay", "--home", &name, "--metrics", "127.0.0.1:7401"], &options[..]].concat());
@@ -57,4 +58,30 @@ fn she_joins_and_proves_where_only_port_443_is_open_and_her_proxy_waits_out_a_po
     internet.await_words("proxy", "want you to sign in");
     internet.block("tcp sport 443");
     internet.await_words("proxy", "Circuit: ready");
+}
+
+#[test]
+#[ignore = "needs iproute2, nftables and user namespaces"]
+fn an_editor_fetches_and_audits_where_only_port_443_is_open_or_only_udp_is_shut() {
+    let mut internet = Internet::start();
+    internet.found();
+    internet.let_ann_join();
+    internet.on(OPERATOR).run(&["admin", "add-editor", "ed", "--all-stories", "--out", "ed"]).ok();
+    let footage = Vec::from_iter((0..500_000_u32).map(|number| (number % 251) as u8));
+    fs::write(internet.network.path("footage"), &footage).unwrap();
+    let post = ["post", "--json", "--home", "ann", "--story", "harbour", "footage"];
+    let item = eventually("an item is stored", || {
+        let posted = internet.on(2).run(&post);
+        let said: serde_json::Value = serde_json::from_str(&posted.out).unwrap();
+        said["item"].as_str().filter(|_| posted.code == Some(0)).map(str::to_owned).ok_or(posted)
+    });
+    for (out, dropped) in [("web", "th sport != 443"), ("tcp", "th sport != 7001")] {
+        internet.block(dropped);
+        let fetched = internet.on(LAPTOP).run(&["desk", "fetch", "--home", "ed", "--out", out]);
+        let copy = fs::read(internet.network.path(out).join(&item).join("files/footage"));
+        assert!(copy.is_ok_and(|copy| copy == footage), "{fetched:?}");
+        let audit = internet.network.run(&["audit", "--home", "ed", "--export", &format!("{out}.jsonl")]);
+        let receipts = fs::read_to_string(internet.network.path(&format!("{out}.jsonl")));
+        assert!(receipts.is_ok_and(|receipts| receipts.contains("harbour")), "{audit:?}");
+    }
 }

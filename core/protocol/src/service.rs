@@ -55,10 +55,20 @@ pub const INBOX_STORED: &str = "Stored as ";
 /// Its whole reply to an empty one.
 pub const INBOX_IS_WELL: &str = "The inbox can store messages. An empty one is not stored.\n";
 
+/// Whether a web exit would take a stream to this. A name with no dot is a bureau's own. An address is refused as at any other
+/// bureau, since a program that gives one has probably asked her own network's DNS for it.
+pub fn is_for_the_web(host: &str, port: u16) -> bool {
+    let is_label =
+        |label: &str| !label.is_empty() && label.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
+    let name = host.strip_suffix('.').unwrap_or(host);
+    let has_top = name.rsplit_once('.').is_some_and(|(_, top)| top.starts_with(|c: char| c.is_ascii_alphabetic()));
+    port != UPLOAD_PORT && name.len() <= 253 && has_top && name.split('.').all(is_label)
+}
+
 /// Any step may arrive twice, late, or by another circuit, and has its effect once.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
-    /// Connects to the service listed as `host:port`, or else as `host`. See also [`UPLOAD_PORT`].
+    /// Connects to the service listed as `host:port`, or else as `host`, or else to a site by the web exit. See also [`UPLOAD_PORT`].
     Open {
         host: String,
         port: u16,
@@ -174,6 +184,9 @@ impl Failure {
             | Self::UnlistedHere { .. }
             | Self::Unreachable
             | Self::UnreachableHere
+            | Self::PortClosed { .. }
+            | Self::NoSuchSite
+            | Self::SiteSilent
             | Self::Busy
             | Self::NoDirectory => Fate::NotDelivered,
             Self::NoReply | Self::Unanswered | Self::NotTheInbox | Self::StreamGone => Fate::Unknown,
@@ -226,6 +239,8 @@ impl Welcome {
 pub struct ServiceList(pub Vec<u8>);
 
 impl ServiceList {
+    /// The name under which it has a web exit.
+    pub const WEB_EXIT: &str = "* web exit";
     /// More would not fit a welcome.
     const MOST: usize = 100;
     /// No list of hashes has this length.
@@ -274,7 +289,9 @@ impl ServiceList {
         match request {
             Request::Message { service, .. } => has(service, true) || has(service, false),
             Request::Stream { step: Step::Open { host, port }, .. } => {
-                has(host, true) || has(&format!("{}:{port}", host.trim_end_matches('.')), true)
+                has(host, true)
+                    || has(&format!("{}:{port}", host.trim_end_matches('.')), true)
+                    || is_for_the_web(host, *port) && has(Self::WEB_EXIT, true)
             }
             Request::Stream { .. } | Request::HandOver { .. } | Request::Bureaus | Request::Word { .. } => true,
             // Any bureau could answer, but her item will follow.
@@ -321,11 +338,34 @@ pub enum Failure {
     /// A client says this in place of `Unreachable`, if another instance may reach its inbox.
     #[error("the endpoint could not connect to the service; another instance may")]
     UnreachableHere,
+    #[error("the bureau's web exit reaches only these ports: {open:?}")]
+    PortClosed { open: Vec<u16> },
+    /// It does not say which, lest she learn the names of the bureau's own machines.
+    #[error("the bureau's web exit finds no address for that name, or only ones that are private or its own")]
+    NoSuchSite,
+    #[error("the site does not answer the bureau's web exit")]
+    SiteSilent,
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_bureau_with_a_web_exit_draws_a_sites_stream_and_none_draws_an_address_or_an_upload() {
+        let sites = [("example.org", 443), ("www.Example.org.", 80), ("xn--e1a.xn--p1ai", 80)];
+        let addresses =
+            ["11.0.0.1", "11.1", "0xb.0x1", "::ffff:11.0.0.1", "wiki", "wiki.", "a..org", "a b.org", "a\0.org"];
+        let others = addresses.map(|host| (host, 80)).into_iter().chain([("example.org", UPLOAD_PORT)]);
+        for name in ["desk", ServiceList::WEB_EXIT] {
+            let list = ServiceList::new([(&name.to_owned(), true)].into_iter());
+            let serves = |(host, port): (&str, u16)| {
+                list.may_serve(&Request::Stream { id: 1, step: Step::Open { host: host.into(), port } })
+            };
+            assert_eq!(sites.map(serves), [name != "desk"; 3]);
+            assert!(!others.clone().any(serves));
+        }
+    }
 
     #[test]
     fn a_service_that_takes_only_messages_draws_no_stream() {

@@ -1,19 +1,27 @@
 //! Outgoing connections: one for each peer, shared by all calls, and replaced when it falls silent.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use alibi_base::{Identity, Peer};
 use parking_lot::Mutex;
 use quinn::{ClientConfig, Endpoint};
 use tokio::sync::watch;
+use tokio::time::sleep;
 
 use crate::link::{Link, Links};
 use crate::{Error, tls, transport};
 
 /// QUIC doubles its wait after each lost packet. Giving up early, and dialling afresh, finds a returning peer sooner.
 const HANDSHAKE: Duration = Duration::from_secs(2);
+/// A caller that has gateways waits so much longer, for its head start and for the handshakes of TCP and TLS.
+const TUNNELLING: Duration = Duration::from_secs(2);
+/// Time for a first packet to be resent twice.
+const UDP_HEAD_START: Duration = Duration::from_millis(700);
+/// Whether this process's latest connection went through a gateway. UDP is then still tried, but gets no head start.
+static LACKS_UDP: AtomicBool = AtomicBool::new(false);
 
 /// A handshake under way, then its result.
 type Attempt = watch::Receiver<Option<Result<Arc<Link>, Error>>>;
@@ -21,6 +29,7 @@ type Attempt = watch::Receiver<Option<Result<Arc<Link>, Error>>>;
 pub(crate) struct Dialler {
     pub identity: Identity,
     endpoint: Endpoint,
+    pub tunnel: OnceLock<Endpoint>,
     attempts: Mutex<HashMap<Peer, Attempt>>,
     links: Arc<Links>,
 }
@@ -29,7 +38,7 @@ impl Dialler {
     pub fn new(identity: Identity, endpoint: Endpoint) -> Self {
         let links = Arc::default();
         tokio::spawn(Links::keep_alive(Arc::downgrade(&links)));
-        Self { identity, endpoint, attempts: Mutex::default(), links }
+        Self { identity, endpoint, tunnel: OnceLock::new(), attempts: Mutex::default(), links }
     }
 
     pub async fn link(&self, peer: Peer) -> Result<Arc<Link>, Error> {
@@ -67,14 +76,32 @@ impl Dialler {
     fn dial(&self, peer: Peer) -> Result<Attempt, Error> {
         let mut config = ClientConfig::new(tls::client(&self.identity, peer.key));
         config.transport_config(transport::settings(true, 0));
-        let connecting = self.endpoint.connect_with(config, peer.address, "alibi");
-        let connecting = connecting.map_err(|why| Error::Unreachable(why.to_string()))?;
-        let ((done, attempt), links) = (watch::channel(None), self.links.clone());
+        let direct = self.endpoint.connect_with(config.clone(), peer.address, "alibi");
+        let direct = direct.map_err(|why| Error::Unreachable(why.to_string()))?;
+        let ((done, attempt), links, tunnel) = (watch::channel(None), self.links.clone(), self.tunnel.get().cloned());
         tokio::spawn(async move {
-            done.send_replace(Some(match tokio::time::timeout(HANDSHAKE, connecting).await {
-                Ok(result) => result.map(|connection| links.add(connection)).map_err(Error::from),
-                Err(_) => Err(Error::Unreachable(format!("no answer from {}", peer.address))),
-            }))
+            let (patience, ways) = match tunnel {
+                Some(_) => (HANDSHAKE + TUNNELLING, ", by UDP or through the directory by TCP"),
+                None => (HANDSHAKE, ""),
+            };
+            let tunnelled = async {
+                let tunnel = tunnel?;
+                if !LACKS_UDP.load(Relaxed) {
+                    sleep(UDP_HEAD_START).await;
+                }
+                Some(tunnel.connect_with(config, peer.address, "alibi").ok()?.await)
+            };
+            let (result, by_tcp) = tokio::select! {
+                biased;
+                result = direct => (result, false),
+                Some(result) = tunnelled => (result, true),
+                () = sleep(patience) => {
+                    let why = format!("no answer from {}{ways}", peer.address);
+                    return drop(done.send_replace(Some(Err(Error::Unreachable(why)))));
+                }
+            };
+            LACKS_UDP.store(by_tcp, Relaxed);
+            done.send_replace(Some(result.map(|connection| links.add(connection)).map_err(Error::from)));
         });
         Ok(attempt)
     }

@@ -7,6 +7,7 @@
 mod congestion;
 mod dial;
 mod frame;
+mod gateway;
 mod link;
 mod node;
 mod passing;
@@ -21,6 +22,7 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use gateway::Gateway;
 pub use node::{Line, Node, Packets};
 pub use release::GetRelease;
 pub use timers::next_beat;

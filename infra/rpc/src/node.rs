@@ -13,6 +13,7 @@ use quinn::{Connection, ConnectionError, Endpoint, ServerConfig};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::dial::Dialler;
+use crate::gateway::Tunnel;
 use crate::passing::{Fellows, PASS_ON};
 use crate::release::{GetRelease, Misunderstandings};
 use crate::serve::{self, Inquirer, Routes};
@@ -90,6 +91,12 @@ impl Node {
     pub fn caller(identity: &Identity, toward: SocketAddr) -> io::Result<Self> {
         let any = if toward.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
         Self::bind(identity, SocketAddr::new(any, 0))
+    }
+
+    /// From now on, a peer that UDP does not soon reach is also tried through any of these [gateways](crate::Gateway).
+    pub fn fall_back_on(&self, gateways: Vec<Peer>) -> io::Result<()> {
+        self.0.dialler.tunnel.set(Tunnel::open(self.0.dialler.identity.clone(), gateways)?).ok();
+        Ok(())
     }
 
     /// This node's key and bound address.
@@ -280,7 +287,7 @@ impl Node {
 
 impl Port {
     fn close(&self) {
-        self.endpoint.close(0u32.into(), b"stopping");
+        [&self.endpoint].into_iter().chain(self.dialler.tunnel.get()).for_each(|it| it.close(0u32.into(), b"stopping"));
         self.routes.clear();
     }
 }

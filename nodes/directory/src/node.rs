@@ -4,6 +4,7 @@ pub(crate) mod allowance;
 mod closing;
 mod disowning;
 mod entering;
+mod gateway;
 mod people;
 pub(crate) mod signing;
 
@@ -55,12 +56,22 @@ const DELTAS_A_CALL: usize = 256;
 const REUSED_BYTES: i32 = 128 << 10;
 
 /// A replica's `node.toml`. Its addresses are in `network.toml`.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// Whether it takes TCP port 443, for editors whose networks pass only the web. A new home does, and one from before 0.9
+    /// does not, since a web server there may want the port. See `journal/only-port-443.md`.
+    #[serde(default)]
+    pub tcp_443: bool,
     /// The nodes that a new directory enrols, so that a new network needs only to be started.
     #[serde(default)]
     pub founders: Vec<Member>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { tcp_443: true, founders: Vec::new() }
+    }
 }
 
 /// Formats this replica as a founding member of a new directory.
@@ -70,7 +81,7 @@ pub fn create(home: &Home) -> anyhow::Result<()> {
 
 /// Runs a replica until the process ends.
 pub fn run(home: &Home) -> anyhow::Result<()> {
-    let (Config { founders }, network) = (home.config()?, Network::of(home)?);
+    let (Config { tcp_443, founders }, network) = (home.config()?, Network::of(home)?);
     let (identity, signing_key) = (home.identity()?, home.signing_key()?);
     let own = network.directory.iter().find(|replica| replica.key == identity.public());
     let own = *own.ok_or(BadInput::new("network.toml does not list this replica's key under `directory`"))?;
@@ -87,7 +98,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         let options = Options { data: home.data(), members, operator, group, witnesses: witnesses.clone(), signer };
         let replica = Replica::<State>::start(&node, options, ()).await?;
         ListedKeys::serve(&node, &network, |_| false);
-        let bureaus = Keeper::new(&replica, witnesses, writer);
+        let bureaus = Keeper::new(&replica, witnesses.clone(), writer);
         bureaus.serve(&node);
         let group = Group::new(&node, &network.directory_peers());
         let releases = registry::Releases::default();
@@ -108,6 +119,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             signer: Signer::of(home)?.into(),
         };
         server.serve_all();
+        gateway::open(&server, &identity, own, witnesses, tcp_443).await;
         tokio::spawn(server.clone().follow_operator());
         tokio::spawn(server.clone().keep_key_in_force());
         tracing::info!(address = %own.address, "directory replica started");

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU16, NonZeroUsize};
 
 use alibi_proof::Point;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -17,7 +17,11 @@ pub struct Config {
     /// How many threads carry circuits; one for each core if unset.
     #[serde(default)]
     pub threads: Option<NonZeroUsize>,
-    /// The only places that it forwards to.
+    /// The ports, such as 80 and 443, at which reporters' proxies may reach any public site. There are none by default, since
+    /// sites take that traffic for the bureau's own. List them where the bureau will answer for it. See `journal/web-exit.md`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub web_exit_ports: Vec<NonZeroU16>,
+    /// The only other places that it forwards to.
     #[serde(default)]
     pub services: BTreeMap<String, Service>,
 }

@@ -12,6 +12,7 @@ mod config;
 mod connecting;
 mod control;
 mod errands;
+mod exit;
 mod flood;
 mod framed;
 mod greeted;

@@ -96,9 +96,9 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         let ailments = Ailments::start(&backend);
         let mut workers = JoinSet::new();
         for lane in lanes {
-            let (backend, keys, services) = (backend.clone(), keys.clone(), config.services.clone());
+            let (backend, keys, config) = (backend.clone(), keys.clone(), config.clone());
             let ailments = ailments.clone();
-            workers.spawn_blocking(move || worker::run(backend, ailments, keys, &lane, &services));
+            workers.spawn_blocking(move || worker::run(backend, ailments, keys, &lane, &config));
         }
         tracing::info!(address = %config.listen, threads, "endpoint started");
         workers.join_next().await.context("no thread carries circuits")???;

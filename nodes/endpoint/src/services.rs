@@ -7,7 +7,7 @@ use std::time::Duration;
 use alibi_base::PublicKey;
 use alibi_inbox::roll;
 use alibi_protocol::mail::{self, Ask, ItemId, Kind, Label};
-use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request, Step};
+use alibi_protocol::service::{Failure, MAX_BODY_BYTES, Reply, Request, Step, is_for_the_web};
 use alibi_stream::{Bell, Streams, end_cleanly};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::config::{Protocol, Service};
 use crate::connecting::{connect, connect_inbox};
+use crate::exit::Exit;
 use crate::newsroom::ask_inbox;
 use crate::stored::Stored;
 
@@ -26,6 +27,7 @@ pub const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 /// One thread's way to the plain services. It knows the framed ones only by name.
 pub struct Services {
     listed: BTreeMap<String, Listed>,
+    exit: Option<Exit>,
     streams: Streams,
     stored: Arc<Stored>,
 }
@@ -36,10 +38,16 @@ struct Listed {
 }
 
 impl Services {
-    pub fn new(services: &BTreeMap<String, Service>, streams: Streams, stored: Arc<Stored>) -> Self {
+    pub fn new(
+        services: &BTreeMap<String, Service>,
+        exit: Option<Exit>,
+        streams: Streams,
+        stored: Arc<Stored>,
+    ) -> Self {
         let listed = |service| Listed { service, room: Semaphore::new(MAX_WAITING) };
         Self {
             listed: services.iter().map(|(name, service)| (name.clone(), listed(service.clone()))).collect(),
+            exit,
             streams,
             stored,
         }
@@ -66,7 +74,16 @@ impl Services {
     async fn step(&self, client: PublicKey, id: u64, bell: Bell, step: Step) -> Result<Reply, Failure> {
         match step {
             Step::Open { host, port } => {
-                let (name, service) = self.find(&host, port)?;
+                let (name, service) = match (self.find(&host, port), &self.exit) {
+                    (Err(_), Some(exit)) if is_for_the_web(&host, port) => {
+                        return self
+                            .streams
+                            .open(client, id, bell, exit.clone().connect(host, port))
+                            .await
+                            .map(Reply::Opened);
+                    }
+                    (found, _) => found?,
+                };
                 let stored = service.is_inbox(name).then(|| self.stored.clone());
                 let address = service.address.clone();
                 let connected = async move {
@@ -190,6 +207,7 @@ mod tests {
     fn serving(listed: &BTreeMap<String, Service>, data: &tempfile::TempDir) -> Services {
         Services::new(
             listed,
+            None,
             Streams::new(tokio::runtime::Handle::current()),
             Stored::new(data.path(), listed, crate::off_site::tests::InMemory::new()),
         )

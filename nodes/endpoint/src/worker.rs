@@ -1,6 +1,5 @@
 //! One thread's loop: its socket, its circuits, and the answers that come back for them.
 
-use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
@@ -29,8 +28,9 @@ use tokio::sync::{broadcast, mpsc};
 
 use crate::ailments::Ailments;
 use crate::backend::Backend;
-use crate::config::{Protocol, Service};
+use crate::config::{Config, Protocol};
 use crate::errands::Errands;
+use crate::exit::Exit;
 use crate::framed::Framed;
 use crate::newsroom::masthead;
 use crate::porch::{Held, Porch};
@@ -90,18 +90,22 @@ pub fn run(
     ailments: Arc<Ailments>,
     keys: NodeKeys,
     lane: &Lane,
-    services: &BTreeMap<String, Service>,
+    config: &Config,
 ) -> io::Result<()> {
+    let (services, exit) = (&config.services, Exit::of(config));
+    let anywhere = exit.is_some().then(|| ServiceList::WEB_EXIT.to_owned());
+    let names = services.iter().map(|(name, it)| (name, it.protocol != Protocol::Framed));
+    let list = ServiceList::new(Vec::from_iter(names.chain(anywhere.iter().map(|name| (name, true)))).into_iter());
     rustix::thread::set_name(c"circuits")?;
     let (socket, thread) = (lane.socket(), lane.index());
     let framed = services.iter().filter(|(_, service)| service.protocol == Protocol::Framed);
     let ((bells, rung), (back, outcomes)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let mut worker = Worker {
-        services: Rc::new(Services::new(services, backend.streams.clone(), backend.stored.clone())),
+        services: Rc::new(Services::new(services, exit, backend.streams.clone(), backend.stored.clone())),
         framed: framed.map(|(name, service)| (name.clone(), Framed::new(service.address.clone()))).collect(),
         circuits: Reception::new(backend.key, keys, backend.directory.admissions().clone(), &mut rand::rng())
             .sharing(backend.senders.clone(), backend.pulse.clone(), thread == 0)
-            .serving(ServiceList::new(services.iter().map(|(name, it)| (name, it.protocol != Protocol::Framed)))),
+            .serving(list),
         backend,
         ailments,
         arrivals: Arrivals::new()?,

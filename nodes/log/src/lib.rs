@@ -49,7 +49,7 @@ pub use released_mark::pass_on_marks;
 pub use restoring::{Plan, Restoring};
 pub use retention::{Pruned, SignedPruned};
 pub use salvaging::{Remains, Salvaged};
-pub use shards::{Pinned, Shards, is_archived};
+pub use shards::{Pinned, Shards, is_archived, roaming_caller};
 pub use status::{Status, Totals};
 pub use store::{Snapshots, TILE_LEAVES, with_eve};
 pub use submitter::{SHARD_SILENCE, Submission, Submitter};

@@ -8,11 +8,12 @@ use std::time::Duration;
 use alibi_base::{BadInput, Home, Identity, Peer};
 use alibi_directory::Follower;
 use alibi_directory::calls::GetLogShards;
-use alibi_records::Network;
+use alibi_net::tcp::WEB_PORT;
 use alibi_records::succession::Succession;
 use alibi_records::witness::{GroupName, Held, Reading, WitnessSet};
+use alibi_records::{DirectoryReplica, Network};
 use alibi_replica::{Group, GroupError, Unavailable, Witnesses};
-use alibi_rpc::{Call, Error, Node};
+use alibi_rpc::{Call, Error, Gateway, Node};
 use anyhow::{Context, bail};
 use tokio::time::{Instant, sleep};
 
@@ -58,7 +59,7 @@ impl Shards {
         identity: &Identity,
         patience: Duration,
     ) -> anyhow::Result<Self> {
-        let (node, mut network) = (caller(network, identity)?, network.clone());
+        let (node, mut network) = (roaming_caller(network, identity)?, network.clone());
         loop {
             let told_by_a_shard = async {
                 sleep(ASK_A_SHARD_AFTER).await;
@@ -215,4 +216,17 @@ fn with_registers(
 pub(crate) fn caller(network: &Network, identity: &Identity) -> anyhow::Result<Node> {
     let directory = network.directory.first().ok_or(BadInput::new("network.toml lists no directory"))?;
     Ok(Node::caller(identity, directory.address)?)
+}
+
+/// The same for a person, whose network may pass no UDP, or only port 443.
+pub fn roaming_caller(network: &Network, identity: &Identity) -> anyhow::Result<Node> {
+    let node = caller(network, identity)?;
+    let ports = |it: &DirectoryReplica| {
+        [it.registry.port(), WEB_PORT].map(|port| Peer { key: it.key, address: (it.registry.ip(), port).into() })
+    };
+    let gateways = Vec::from_iter(network.directory.iter().filter(|it| Gateway::is_of_use(it.address)).flat_map(ports));
+    if !gateways.is_empty() {
+        node.fall_back_on(gateways)?;
+    }
+    Ok(node)
 }

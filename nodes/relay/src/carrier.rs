@@ -48,7 +48,7 @@ impl<H: Hook> Carrier<H> {
     pub fn new(config: &Config, identity: &Identity, network: &Network, hook: H, random: &mut impl CryptoRng) -> Self {
         let keys = NodeKeys::new(identity, random);
         let descriptor = Descriptor {
-            port: config.listen.port(),
+            port: config.listed_port(),
             ipv6: None,
             circuit_key: CircuitKey(keys.circuit_key()),
             claimed: config.position,

@@ -1,6 +1,7 @@
 //! A relay's `node.toml`, and making a home from a volunteer's options.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
 use alibi_base::{BadInput, Home, Identity, files};
@@ -22,8 +23,15 @@ const DEFAULT_RATE_MBIT: f64 = 20.0;
 pub struct Config {
     /// Where clients and other relays reach it over UDP, and clients over TCP too.
     pub listen: SocketAddr,
-    /// Whether it also takes TCP port 443, which lets in reporters whose networks pass only the web. It is off because that
-    /// port needs a privilege, and may be a web server's. Turn it on where it is free. See `journal/a-way-in-without-udp.md`.
+    /// The port at which others reach it, if its router gives it another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outside_port: Option<NonZeroU16>,
+    /// Whether it asks its router to forward that port, which spares a volunteer the router's settings. It is off because it opens
+    /// her firewall, and calls out on a network that may not be hers. Turn it on at home. See `journal/relays-at-home.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ask_router: bool,
+    /// Whether it also takes TCP port 443 if it may, which lets in reporters whose networks pass only the web. A new home
+    /// does, unless another program listens there.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub tcp_443: bool,
     /// Where it says that it is. Only a landmark's place enters a proof.
@@ -60,6 +68,10 @@ impl Config {
         Ok(config)
     }
 
+    pub fn listed_port(&self) -> u16 {
+        self.outside_port.map_or(self.listen.port(), NonZeroU16::get)
+    }
+
     /// Its capacity, within its rate cap.
     pub fn offered_per_s(&self) -> u32 {
         self.caps.rate_mbit.map_or(self.capacity, |mbit| cells_per_s(mbit).min(self.capacity))
@@ -90,6 +102,8 @@ pub struct Settings {
     pub network: Option<PathBuf>,
     pub position: Option<Point>,
     pub listen: Option<SocketAddr>,
+    pub outside_port: Option<NonZeroU16>,
+    pub ask_router: Option<bool>,
     pub tcp_443: Option<bool>,
     pub rate_mbit: Option<f64>,
     /// `Some(None)` lifts the cap.
@@ -130,7 +144,10 @@ impl Settings {
             Some(config) => config,
             None => Config {
                 listen: (Ipv4Addr::UNSPECIFIED, DEFAULT_PORT).into(),
-                tcp_443: false,
+                outside_port: None,
+                ask_router: false,
+                // After a reboot it could get there before a web server.
+                tcp_443: !crate::door::is_web_port_taken(),
                 position: self.position.ok_or_else(|| missing(home, "--place with this machine's city or LAT,LON"))?,
                 capacity: cells_per_s(DEFAULT_RATE_MBIT),
                 endorsement: None,
@@ -140,6 +157,9 @@ impl Settings {
             },
         };
         config.listen = self.listen.unwrap_or(config.listen);
+        config.outside_port = self.outside_port.or(config.outside_port);
+        config.outside_port.take_if(|port| port.get() == config.listen.port());
+        config.ask_router = self.ask_router.unwrap_or(config.ask_router);
         config.tcp_443 = self.tcp_443.unwrap_or(config.tcp_443);
         config.position = self.position.unwrap_or(config.position);
         config.caps.monthly_gb = self.monthly_gb.unwrap_or(config.caps.monthly_gb);

@@ -1,6 +1,7 @@
 //! The way in for reporters whose networks do not pass its datagrams: a TCP connection for each circuit.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::{AsFd, BorrowedFd};
 
@@ -34,8 +35,19 @@ struct Hall {
     callers: Callers,
 }
 
+/// Whether some program listens on port 443. Trying to bind it would not tell a user who lacks the privilege.
+pub fn is_web_port_taken() -> bool {
+    const LISTENING: &str = "0A";
+    let is_there = |line: String| {
+        let fields = Vec::from_iter(line.split_whitespace());
+        matches!(fields[..], [_, own, _, LISTENING, ..] if own.ends_with(&format!(":{WEB_PORT:04X}")))
+    };
+    let tables = ["/proc/net/tcp", "/proc/net/tcp6"].into_iter().flat_map(File::open);
+    tables.flat_map(|table| BufReader::new(table).lines().map_while(Result::ok)).any(is_there)
+}
+
 impl Door {
-    /// Listens beside the UDP socket at `address`. A relay whose own port is taken serves without it.
+    /// Listens beside the UDP socket at `address`. A relay serves without a port that it cannot have.
     pub fn open(config: &Config, identity: &Identity, address: SocketAddr) -> anyhow::Result<Option<Self>> {
         // No reporter enters by a landmark.
         if config.landmark || !tcp::is_carried() {
@@ -49,8 +61,10 @@ impl Door {
         };
         let mut listeners = Vec::from_iter(tcp::listen(address).inspect_err(warn));
         if config.tcp_443 && address.port() != WEB_PORT {
-            let advice = "cannot listen on TCP port 443; free it, run the relay as a service, or give --no-tcp-443";
-            listeners.push(tcp::listen(SocketAddr::new(address.ip(), WEB_PORT)).context(advice)?);
+            let tell = |error: &io::Error| {
+                tracing::info!("cannot listen on TCP port 443 ({error}); it must be free, and takes root or a service");
+            };
+            listeners.extend(tcp::listen(SocketAddr::new(address.ip(), WEB_PORT)).inspect_err(tell));
         }
         let bell = Doorbell::new(&listeners, address).context("cannot watch the TCP ports")?;
         Ok(Some(Self { bell, listeners, identity: identity.clone(), is_deaf: false, hall: None }))

@@ -18,6 +18,7 @@ mod month;
 mod next_hops;
 mod node;
 mod pages;
+mod router;
 mod status;
 mod uplink;
 

@@ -1,6 +1,7 @@
 //! The packet loop.
 
 use std::net::{Ipv6Addr, SocketAddr};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use alibi_base::{Home, PublicKey, Stamp, codec};
@@ -19,6 +20,7 @@ use crate::crew::{Arrival, Crew, Gauge};
 use crate::door::Door;
 use crate::month::Month;
 use crate::next_hops::NextHops;
+use crate::router::{self, Router};
 use crate::status::{self, MonthStatus, UNHEARD_S};
 use crate::uplink::is_caller;
 use crate::{Config, Hook, Status, Survey, ipv6};
@@ -33,6 +35,8 @@ const BUSY_PER_S: u32 = 10_000;
 pub struct Node<H> {
     socket: Socket,
     door: Option<Door>,
+    outside_port: u16,
+    router: Option<Arc<Mutex<Router>>>,
     carrier: Carrier<H>,
     gauge: Gauge,
     crew: Option<Crew>,
@@ -67,6 +71,8 @@ impl<H: Hook> Node<H> {
             tracing::warn!("{doubt}");
         }
         let door = Door::open(&config, &identity, socket.local_addr())?;
+        let outside_port = config.listed_port();
+        let router = config.ask_router.then(|| Router::keep_asking(socket.local_addr(), outside_port)).transpose()?;
         let month = config.caps.monthly_gb.map(|cap| Month::open(&home.data(), cap, None)).transpose()?;
         let started = clock::now();
         let mut carrier = Carrier::new(&config, &identity, &network, hook, &mut rand::rng());
@@ -75,6 +81,8 @@ impl<H: Hook> Node<H> {
         let mut node = Self {
             socket,
             door,
+            outside_port,
+            router,
             carrier,
             gauge: Gauge::default(),
             crew: None,
@@ -243,7 +251,8 @@ impl<H: Hook> Node<H> {
         }
         if self.carrier.tick(now) {
             self.registering.get_or_insert(now);
-            if self.socket.local_addr().ip() == Ipv6Addr::UNSPECIFIED {
+            // Both of its addresses are listed with one port, and no router changes that of IPv6.
+            if self.socket.local_addr() == (Ipv6Addr::UNSPECIFIED, self.outside_port).into() {
                 let address = ipv6::own_address(self.carrier.uplink.scope);
                 self.carrier.registrar.offer_ipv6(address);
                 self.carrier.uplink.ipv6 = address.map(Into::into);
@@ -253,7 +262,13 @@ impl<H: Hook> Node<H> {
 
     fn status(&mut self, now: Stamp) -> Status {
         let seconds_since = |then| now.at_most_since(then).as_secs();
+        let (own, registries) = (self.socket.local_addr(), self.carrier.registrar.registries());
+        let is_unanswered = self.carrier.registrar.standing().is_none() || self.registering.is_some();
+        let has_no_route = is_unanswered && !registries.iter().any(|registry| router::has_route(own, *registry));
         Status {
+            lacks_route_by_ipv: registries.first().filter(|_| has_no_route).map(|it| if it.is_ipv4() { 4 } else { 6 }),
+            outside_port: self.outside_port,
+            router: self.router.as_ref().map(|latest| *latest.lock().expect("no holder panics")),
             key: self.key,
             port: self.socket.local_addr().port(),
             tcp_ports: self.door.as_ref().map(Door::ports).unwrap_or_default(),

@@ -12,6 +12,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
+use crate::router::Router;
 use crate::uplink::Totals;
 
 /// Longer than any answer.
@@ -25,6 +26,12 @@ pub(crate) const UNHEARD_S: u64 = 30;
 pub struct Status {
     pub key: PublicKey,
     pub port: u16,
+    /// The one with which it is listed.
+    pub outside_port: u16,
+    /// If it asks its router to forward that.
+    pub router: Option<Router>,
+    /// The version of IP that the directory has, if the machine has no route to it.
+    pub lacks_route_by_ipv: Option<u8>,
     /// Where it listens for reporters without UDP, and how many connections it has there.
     pub tcp_ports: Vec<u16>,
     pub connections: u32,
@@ -111,15 +118,25 @@ impl Status {
 
     /// What keeps clients from using the relay, and what to do about it.
     pub fn obstacle(&self) -> Option<String> {
-        let port = self.port;
+        let (port, outside, ipv) = (self.port, self.outside_port, self.lacks_route_by_ipv.unwrap_or(0));
         Some(match self.standing {
             _ if self.is_resting() => "it has spent its monthly cap, and rests until next month or a higher cap".into(),
+            _ if ipv != 0 => format!(
+                "this machine has no IPv{ipv} route to the directory, from the address at which the relay listens. A relay needs \
+                 IPv{ipv}, and a port that is reachable by it, since the network's other nodes call it by no other"
+            ),
             None => "the directory has not answered: check network.toml, and that outgoing UDP is allowed".into(),
             Some(standing) if !standing.is_listed() && standing != Standing::Silent => standing.to_string(),
             _ if !self.is_reachable() => {
-                format!(
-                    "no surveyor has reached it lately: open UDP port {port} in the firewall, and forward it at the router"
-                )
+                let rest = match self.router {
+                    Some(Router::Forwards) => {
+                        "; the router says that it forwards it, so your provider may have NAT too".into()
+                    }
+                    Some(other) => format!("; {}", other.in_words()),
+                    None if outside == port => ", and forward it at the router, or give --ask-router".into(),
+                    None => format!(", and forward the router's port {outside} to it, or give --ask-router"),
+                };
+                format!("no surveyor has reached it lately: open UDP port {port} in the firewall{rest}")
             }
             Some(silent @ Standing::Silent) => format!("{silent}; check that outgoing UDP is allowed to every address"),
             Some(_) if !self.knows_next_hops => {
@@ -146,7 +163,7 @@ impl Status {
 
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { key, port, running_s, circuits, packets_per_s, offered_per_s, totals, .. } = self;
+        let Self { key, outside_port: port, running_s, circuits, packets_per_s, offered_per_s, totals, .. } = self;
         writeln!(f, "relay      {key}, running for {running_s} s")?;
         write!(f, "directory  {}", self.standing.map_or("no answer yet".into(), |standing| standing.to_string()))?;
         match self.unanswered_s.filter(|&seconds| seconds > 0) {
@@ -158,6 +175,7 @@ impl fmt::Display for Status {
             Some(ago) => writeln!(f, "reachable  {reachable}: a surveyor reached UDP port {port} {ago} s ago")?,
             None => writeln!(f, "reachable  no: no surveyor has reached UDP port {port}")?,
         }
+        self.router.iter().try_for_each(|router| writeln!(f, "upnp       {}", router.in_words()))?;
         match Vec::from_iter(self.tcp_ports.iter().map(u16::to_string)).join(" and ") {
             ports if ports.is_empty() => writeln!(f, "tcp        not offered")?,
             ports => writeln!(f, "tcp        listening on {ports}; {} connections", self.connections)?,
@@ -188,6 +206,9 @@ mod tests {
         let status = |knows_next_hops| Status {
             key: PublicKey([0; 32]),
             port: 7400,
+            outside_port: 7400,
+            router: None,
+            lacks_route_by_ipv: None,
             tcp_ports: vec![7400],
             connections: 0,
             running_s: 60,

@@ -116,7 +116,8 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     }
     socket.set_reuse_address(true)?;
     // The same process may serve its metrics on this port of the loopback address, which then keeps them.
-    socket.set_reuse_port(address.ip().is_unspecified())?;
+    // Two relays that shared port 443 would each get half of the other's callers.
+    socket.set_reuse_port(address.ip().is_unspecified() && address.port() != super::WEB_PORT)?;
     socket.bind(&address.into())?;
     socket.listen(WAITING_CALLERS)?;
     Ok(socket.into())

@@ -54,7 +54,8 @@ impl Stage {
                 let mut services = BTreeMap::from([(echo::SERVICE.to_owned(), service)]);
                 let local = |port| Service { address: format!("127.0.0.1:{port}"), protocol: Protocol::Plain };
                 services.extend(self.local_services.iter().map(|&(name, port)| (name.to_owned(), local(port))));
-                toml::to_string(&alibi_endpoint::Config { listen, position, threads: self.threads(index), services })?
+                let (threads, web_exit_ports) = (self.threads(index), Vec::new());
+                toml::to_string(&alibi_endpoint::Config { listen, position, threads, web_exit_ports, services })?
             }
             Part::Planner(_) => toml::to_string(&alibi_planner::Config::default())?,
             Part::Directory(_) | Part::Log { .. } | Part::Client(_) | Part::Witness(_) | Part::Runner => String::new(),
@@ -79,6 +80,8 @@ impl Scenery {
         let operator = self.cast.shared_key(&format!("operator {}", relay.operator));
         alibi_relay::Config {
             tcp_443: false,
+            outside_port: None,
+            ask_router: false,
             listen: member.at(NODE_PORT),
             position: point(claimed),
             capacity: relay.claimed_capacity,

@@ -1,4 +1,4 @@
-//! A SOCKS5 and HTTP proxy whose every connection is a stream to one of the bureau's services.
+//! A SOCKS5 and HTTP proxy whose every connection is a stream to one of the bureau's services, or to a site by its web exit.
 //!
 //! It has no code that resolves a name or connects anywhere: what a program asks for goes to the endpoint as text.
 
@@ -108,8 +108,12 @@ impl Complaint {
             Self::TooMany { .. } => Denial::Other,
             Self::Address { .. } => Denial::Address,
             Self::Refused { cause, .. } => match cause {
-                StreamError::Endpoint(Failure::Unlisted { .. } | Failure::UnlistedHere { .. }) => Denial::Unlisted,
-                StreamError::Endpoint(Failure::Unreachable) => Denial::ServiceDown,
+                StreamError::Endpoint(
+                    Failure::Unlisted { .. } | Failure::UnlistedHere { .. } | Failure::PortClosed { .. },
+                ) => Denial::Unlisted,
+                StreamError::Endpoint(Failure::Unreachable | Failure::NoSuchSite | Failure::SiteSilent) => {
+                    Denial::ServiceDown
+                }
                 StreamError::Carrier(_) | StreamError::Endpoint(Failure::NoDirectory) => Denial::NoWay,
                 _ => Denial::Other,
             },

@@ -1,0 +1,154 @@
+//! The web exit: streams to sites that the bureau does not list.
+//!
+//! A name is looked up once, here. Only its global addresses are tried, so nothing that a name's owner answers can turn
+//! the exit on the bureau's own machines.
+
+use std::io::ErrorKind;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, ToSocketAddrs, UdpSocket};
+use std::num::NonZeroU16;
+use std::time::Duration;
+
+use alibi_protocol::service::Failure;
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::Config;
+use crate::connecting::connect;
+
+const LOOK_UP_TIME: Duration = Duration::from_secs(10);
+/// Each holds a thread until its name's servers answer, and the endpoint needs its other threads.
+static LOOK_UPS: Semaphore = Semaphore::const_new(64);
+
+/// IANA's special-purpose blocks, with multicast and the reserved block.
+const SPECIAL_V4: [([u8; 4], u32); 15] = [
+    ([0, 0, 0, 0], 8),
+    ([10, 0, 0, 0], 8),
+    ([100, 64, 0, 0], 10),
+    ([127, 0, 0, 0], 8),
+    ([169, 254, 0, 0], 16),
+    ([172, 16, 0, 0], 12),
+    ([192, 0, 0, 0], 24),
+    ([192, 0, 2, 0], 24),
+    ([192, 88, 99, 0], 24),
+    ([192, 168, 0, 0], 16),
+    ([198, 18, 0, 0], 15),
+    ([198, 51, 100, 0], 24),
+    ([203, 0, 113, 0], 24),
+    ([224, 0, 0, 0], 3),
+    // It looks global, but on Azure it is the machine's own host.
+    ([168, 63, 129, 16], 32),
+];
+/// Those within `2000::/3`: Teredo and other protocols', 6to4's, and two for documentation.
+const SPECIAL_V6: [([u16; 2], u32); 4] =
+    [([0x2001, 0], 23), ([0x2002, 0], 16), ([0x2001, 0xdb8], 32), ([0x3fff, 0], 20)];
+
+#[derive(Clone)]
+pub struct Exit {
+    ports: Vec<u16>,
+    /// Behind NAT it is on none of the host's interfaces.
+    own: IpAddr,
+}
+
+impl Exit {
+    pub fn of(config: &Config) -> Option<Self> {
+        let ports = Vec::from_iter(config.web_exit_ports.iter().copied().map(NonZeroU16::get));
+        (!ports.is_empty()).then_some(Self { ports, own: config.listen.ip() })
+    }
+
+    pub async fn connect(self, host: String, port: u16) -> Result<TcpStream, Failure> {
+        if !self.ports.contains(&port) {
+            return Err(Failure::PortClosed { open: self.ports });
+        }
+        let look_up = async {
+            let place = LOOK_UPS.acquire().await.ok()?;
+            let found = move || {
+                let _place = place;
+                let found = (host.as_str(), port).to_socket_addrs().into_iter().flatten();
+                Vec::from_iter(found.filter(|it| self.may_reach(it.ip())))
+            };
+            tokio::task::spawn_blocking(found).await.ok().filter(|found| !found.is_empty())
+        };
+        let addresses = timeout(LOOK_UP_TIME, look_up).await.ok().flatten().ok_or(Failure::NoSuchSite)?;
+        connect(&addresses[..]).await.or(Err(Failure::SiteSilent))
+    }
+
+    fn may_reach(&self, address: IpAddr) -> bool {
+        is_global(address) && address != self.own && !is_this_host(address)
+    }
+}
+
+/// Its programs may trust whatever comes from itself. Only the host's own addresses can be bound.
+fn is_this_host(address: IpAddr) -> bool {
+    !UdpSocket::bind((address, 0)).is_err_and(|why| why.kind() == ErrorKind::AddrNotAvailable)
+}
+
+/// No form of IPv6 that stands for an IPv4 address is: mapped, compatible, NAT64's, 6to4's or Teredo's.
+fn is_global(address: IpAddr) -> bool {
+    let is_within = |bits: u32, first: u32, length: u32| (bits ^ first) >> (32 - length) == 0;
+    match address {
+        IpAddr::V4(ip) => {
+            !SPECIAL_V4.iter().any(|&(first, length)| is_within(ip.into(), u32::from_be_bytes(first), length))
+        }
+        IpAddr::V6(ip) => {
+            let head = (ip.to_bits() >> 96) as u32;
+            let is_special = |&([high, low], length): &([u16; 2], u32)| {
+                is_within(head, u32::from(high) << 16 | u32::from(low), length)
+            };
+            is_within(head, 0x2000 << 16, 3) && !SPECIAL_V6.iter().any(is_special) && !may_translate_inward(ip)
+        }
+    }
+}
+
+/// A network may run NAT64 under a prefix of its own, which nothing here can know. Those of 96 bits end with the IPv4 address.
+/// Shorter ones have it earlier, around a byte of zeros (RFC 6052).
+fn may_translate_inward(ip: Ipv6Addr) -> bool {
+    let octets = ip.octets();
+    let packed = [&octets[..8], &octets[9..]].concat();
+    let is_inward = |at: usize| {
+        let inner = Ipv4Addr::new(packed[at], packed[at + 1], packed[at + 2], packed[at + 3]);
+        let is_shared = matches!(inner.octets(), [100, 64..128, ..]);
+        inner.is_private() || inner.is_loopback() || inner.is_link_local() || is_shared
+    };
+    is_inward(11) || octets[8] == 0 && (4..=8).any(|at| is_inward(at) && packed[at + 4..].iter().all(|&it| it == 0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn global_among(addresses: &str) -> Vec<&str> {
+        addresses.split_whitespace().filter(|it| is_global(it.parse().unwrap())).collect()
+    }
+
+    #[test]
+    fn no_special_address_is_global_in_any_of_its_forms() {
+        let four = "0.0.0.0 0.255.255.255 10.0.0.0 10.255.255.255 100.64.0.0 100.127.255.255 127.0.0.1 127.255.255.255 \
+                    168.63.129.16 169.254.0.0 169.254.255.255 172.16.0.0 172.31.255.255 192.0.0.170 192.0.2.1 192.88.99.1 \
+                    192.168.0.0 192.168.255.255 198.18.0.0 198.19.255.255 198.51.100.1 203.0.113.1 224.0.0.1 \
+                    239.255.255.255 240.0.0.0 255.255.255.255";
+        let six = ":: ::1 100::1 fc00::1 fdff::1 fe80::1 fec0::1 ff02::1 ff0e::1 5f00::1 4000::1 1fff::1 2001::1 2001:2::1 \
+                   2001:1ff::1 2001:db8::1 3fff::1 3fff:fff::1 2002:a00:1::1";
+        let forms = "::ffff:10.0.0.1 ::ffff:127.0.0.1 ::ffff:11.0.0.1 ::10.0.0.1 ::ffff:0:10.0.0.1 64:ff9b::10.0.0.1 \
+                     64:ff9b::11.0.0.1 64:ff9b:1::10.0.0.1 2a00:1:64::10.0.0.1 2a00:1:64::169.254.1.1 2a00:1:a00:1:: \
+                     2a00:1:2:c0a8:1:100:: 2a00:1:2:3:7f:0:100:0";
+        assert_eq!([four, six, forms].map(global_among).concat(), [""; 0]);
+    }
+
+    /// Nothing is sent.
+    #[test]
+    fn the_bureaus_own_addresses_are_out_of_reach_too() {
+        let exit = Exit { ports: vec![80], own: [11, 0, 0, 1].into() };
+        let asked = [[11, 0, 0, 1], [10, 0, 0, 2], [11, 0, 0, 2]];
+        assert_eq!(asked.map(|it| exit.may_reach(it.into())), [false, false, true]);
+        assert!(is_this_host(Ipv4Addr::LOCALHOST.into()));
+    }
+
+    #[test]
+    fn the_neighbours_of_special_blocks_are_global() {
+        let all = "1.0.0.0 9.255.255.255 11.0.0.0 100.63.255.255 100.128.0.0 126.255.255.255 128.0.0.0 169.253.255.255 \
+                   169.255.0.0 172.15.255.255 172.32.0.0 192.0.1.0 192.0.3.0 192.167.255.255 192.169.0.0 198.17.255.255 \
+                   198.20.0.0 223.255.255.255 2000::1 2001:200::1 2001:db9::1 2003::1 2a00:1:a00:1::2 3fff:1000::1";
+        assert_eq!(global_among(all).join(" "), all);
+    }
+}
