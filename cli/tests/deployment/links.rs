@@ -33,7 +33,7 @@ impl Internet {
         internet
     }
 
-    fn at_router(&self, script: &str) -> String {
+    pub fn at_router(&self, script: &str) -> String {
         let ran = Command::new("sh").args(["-c", &format!("exec {} sh -ec \"$0\"", self.enter()), script]).output();
         let ran = ran.unwrap();
         assert!(ran.status.success(), "{ran:?}");

@@ -153,11 +153,6 @@ fn every_role_runs_behind_nat_and_a_reporter_with_only_ipv6_is_served() {
 }
 
 impl Internet {
-    fn at_router(&self, line: &str) {
-        let entered = format!("{} sh -c \"$0\"", self.enter());
-        assert!(Command::new("sh").args(["-c", &entered, line]).status().unwrap().success(), "{line}");
-    }
-
     /// Runs a program in Python at the router, or where `wrapper` takes it, and waits until it is ready. It gets a folder of its name.
     fn serve(&mut self, name: &str, wrapper: &str, program: &str) {
         let line = format!("exec {} {wrapper} python3 -c \"$0\" '{}'", self.enter(), self.network.path(name).display());
