@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use alibi_proof::Reason;
 use alibi_sim::{Alert, Cause};
 use alibi_world::{Action, Client, Endpoint, Event, Hijack, LastMile, Node, Place, Policy, Relay, Settings, World};
 use serde_json::Value;
@@ -101,6 +102,21 @@ fn a_delay_that_is_longer_than_a_circuit_waits_for_its_cues_reaches_the_log() {
             |at_s, ms| (0..16).map(move |it| Event { at_s, action: Action::Delay { node: Node::Relay(it), ms } });
         world.events = delay(15.0, added_ms / 6.0).chain(delay(23.0, 0.0)).collect();
         assert_all_alert(&world);
+    }
+}
+
+/// No payload leaves, so only her probes can name it.
+#[test]
+fn a_delay_that_keeps_a_slow_senders_cues_back_is_put_down_to_its_stage() {
+    for (seed, ms) in (0..8).flat_map(|seed| [300.0, 600.0].map(|ms| (seed, ms))) {
+        let mut world = world(seed, 50.0, LastMile::default(), &[30.0, 120.0]);
+        world.clients.retain(|client| client.is_virtual);
+        let delay = |(at_s, ms)| Event { at_s, action: Action::Delay { node: Node::Endpoint(0), ms } };
+        world.events = [(15.0, ms), (40.0, 0.0)].map(delay).into();
+        let alerts = alibi_sim::simulate(&world, None).unwrap().alerts;
+        let names_stage = |it: &&Alert| matches!(it.cause, Cause::Shift(_) | Cause::Unproved(Reason::TooSlow));
+        let is_named = |client| alerts.iter().filter(names_stage).any(|it| it.client == client);
+        assert!((0..world.clients.len()).all(is_named), "seed {seed}, {ms} ms: {alerts:?}");
     }
 }
 

@@ -30,6 +30,8 @@ use crate::turn::{Turn, time};
 /// The first probes of a new circuit, beside which its hops may be pinged.
 const PINGED_PROBES: u32 = 2;
 const JUST_HEARD: Duration = Duration::from_secs(1);
+/// How long cues alone keep a circuit from being taken for dead.
+const LATE_CUES: Duration = Duration::from_secs(6);
 /// What busy machines add now and then, on top of her link's jitter.
 const NO_QUEUE_US: u32 = 6_000;
 /// A cell is late at her endpoint past this and so much of her jitter's reach. It is queued past so many times that, and half her slack.
@@ -447,6 +449,13 @@ impl Circuit {
         self.wire.hold_queries(!asks);
     }
 
+    /// Whether it is silent only in that its cues come too late for a probe to leave. Its probes will soon say which stage
+    /// is slow, and nothing else can.
+    fn is_cued(&self, turn: &mut Turn) -> bool {
+        let Some((since, (_, came))) = self.health.silent_since().zip(self.wire.far_reading()) else { return false };
+        !self.wire.cue_time().is_zero() && came > since && !turn.reached((came + JUST_HEARD).min(since + LATE_CUES))
+    }
+
     /// Sends the probe that is due. Returns the first hop that does not answer, once it is given up for dead.
     pub fn probe(
         &mut self,
@@ -457,7 +466,7 @@ impl Circuit {
     ) -> Option<usize> {
         self.is_open().then_some(())?;
         let timeout = self.wire.timeout() + 2 * self.wire.cue_time() + lateness;
-        if let Some(hop) = self.health.dead_hop(timeout, any_heard, turn) {
+        if let Some(hop) = self.health.dead_hop(timeout, any_heard, turn).filter(|_| !self.is_cued(turn)) {
             return Some(hop);
         }
         // Its handshakes were allowed, and would only be wasted while its first probe waited.
