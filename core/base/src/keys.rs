@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use ed25519_dalek::{SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 crate::byte_string!(
@@ -18,7 +18,12 @@ crate::byte_string!(
 
 /// A secret signing key.
 #[derive(Clone)]
-pub struct Identity(SigningKey);
+pub struct Identity {
+    key: SigningKey,
+    /// The same key, once it has signed. See `journal/the-clients-cost.md`.
+    #[cfg(feature = "quick-signing")]
+    quick: std::sync::OnceLock<std::sync::Arc<aws_lc_rs::signature::Ed25519KeyPair>>,
+}
 
 /// A node: whom to expect, and where.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -34,15 +39,19 @@ impl Identity {
     }
 
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(SigningKey::from_bytes(&seed))
+        Self {
+            key: SigningKey::from_bytes(&seed),
+            #[cfg(feature = "quick-signing")]
+            quick: Default::default(),
+        }
     }
 
     pub fn seed(&self) -> [u8; 32] {
-        self.0.to_bytes()
+        self.key.to_bytes()
     }
 
     pub fn public(&self) -> PublicKey {
-        PublicKey(self.0.verifying_key().to_bytes())
+        PublicKey(self.key.verifying_key().to_bytes())
     }
 
     pub fn sign(&self, purpose: &str, message: &[u8]) -> Signature {
@@ -50,13 +59,22 @@ impl Identity {
     }
 
     /// Signs with no purpose prefix, for outside formats that fix the signed bytes.
+    #[cfg(feature = "quick-signing")]
     pub fn sign_bare(&self, message: &[u8]) -> Signature {
-        Signature(self.0.sign(message).to_bytes())
+        let pair = || aws_lc_rs::signature::Ed25519KeyPair::from_seed_unchecked(&self.seed()).expect("a whole seed");
+        let signature = self.quick.get_or_init(|| pair().into()).sign(message);
+        Signature(signature.as_ref().try_into().expect("an Ed25519 signature"))
+    }
+
+    /// Signs with no purpose prefix, for outside formats that fix the signed bytes.
+    #[cfg(not(feature = "quick-signing"))]
+    pub fn sign_bare(&self, message: &[u8]) -> Signature {
+        Signature(ed25519_dalek::Signer::sign(&self.key, message).to_bytes())
     }
 
     /// The X25519 secret whose public half is [`PublicKey::x25519`].
     pub fn x25519(&self) -> [u8; 32] {
-        self.0.to_scalar_bytes()
+        self.key.to_scalar_bytes()
     }
 }
 
@@ -98,6 +116,15 @@ impl PublicKey {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The log knows a repeat of a run by its bytes.
+    #[test]
+    fn every_build_makes_the_same_signatures() {
+        for length in 0..300_usize {
+            let (identity, message) = (Identity::from_seed([length as u8; 32]), vec![length as u8; length]);
+            assert_eq!(identity.sign_bare(&message).0, ed25519_dalek::Signer::sign(&identity.key, &message).to_bytes());
+        }
+    }
 
     #[test]
     fn a_signature_holds_for_its_purpose_and_key_only() {
