@@ -13,9 +13,18 @@ pub use hex::encode as to_hex;
 pub struct Malformed;
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    encode_before(value, 0)
+}
+
+/// The same, with room for so many more bytes.
+pub(crate) fn encode_before<T: Serialize + ?Sized>(value: &T, more: usize) -> Vec<u8> {
     // Most values are short, and a vector that grew to hold one would be moved several times.
     match postcard::to_slice(value, &mut [0; 1_280]) {
-        Ok(bytes) => bytes.to_vec(),
+        Ok(bytes) => {
+            let mut encoded = Vec::with_capacity(bytes.len() + more);
+            encoded.extend_from_slice(bytes);
+            encoded
+        }
         Err(_) => postcard::to_stdvec(value).expect("our types encode infallibly"),
     }
 }

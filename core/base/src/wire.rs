@@ -22,7 +22,11 @@ pub trait Extra: Serialize + DeserializeOwned {
 }
 
 pub fn write<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    let mut message = codec::encode(value);
+    write_before(value, 0)
+}
+
+fn write_before<T: Serialize + ?Sized>(value: &T, more: usize) -> Vec<u8> {
+    let mut message = codec::encode_before(value, more);
     if planted(Fault::LaterRelease) {
         append(&mut message, 1_000, &"news");
     }
@@ -30,7 +34,8 @@ pub fn write<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 }
 
 pub fn write_with<E: Extra>(value: &impl Serialize, extra: Option<&E>) -> Vec<u8> {
-    let mut message = write(value);
+    // Its number and its length take a byte or two each.
+    let mut message = write_before(value, extra.map_or(0, |extra| length(extra) + 4));
     extra.into_iter().for_each(|extra| append(&mut message, E::NUMBER, extra));
     message
 }
@@ -51,7 +56,11 @@ pub fn kind(message: &[u8]) -> Result<u32, Malformed> {
 }
 
 fn append(message: &mut Vec<u8>, number: u32, extra: &impl Serialize) {
-    codec::encode_into(message, &(number, serde_bytes::ByteBuf::from(codec::encode(extra))));
+    codec::encode_into(message, &(number, length(extra), extra));
+}
+
+fn length(extra: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(extra, postcard::ser_flavors::Size::default()).expect("our types encode infallibly")
 }
 
 fn read_knowing<T: DeserializeOwned>(message: &[u8], known: Option<u32>) -> Result<(T, Option<&[u8]>), Malformed> {

@@ -196,7 +196,7 @@ impl Counts {
     }
 
     pub fn has_stopped(&self, relays: &[PublicKey]) -> bool {
-        self.stopped.contains(&name(relays)) && !planted(Fault::PayloadAfterCount)
+        !self.stopped.is_empty() && self.stopped.contains(&name(relays)) && !planted(Fault::PayloadAfterCount)
     }
 
     /// The session's Unproved round trips, if it has had all that she allows it.

@@ -7,6 +7,7 @@
 //! A claim's lease age is read on the clock of the endpoint that carried it, which is steady. So a lease serves only
 //! circuits to the very process that read the directory. Her own clock only holds back payload that would be Unproved.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use alibi_base::planted::{Fault, planted};
@@ -15,6 +16,7 @@ use alibi_onion::{ClientCircuit, LinkId};
 use alibi_proof::{LEASE_MS, Timings};
 use alibi_protocol::{Lease, LeaseRequest, Moment};
 use alibi_records::snapshot::{Entry, SnapshotId, VerifiedHead};
+use smallvec::SmallVec;
 
 use crate::course::Course;
 use crate::heads::Heads;
@@ -84,9 +86,12 @@ struct Grant {
     snapshot: SnapshotId,
     open_shards: Vec<u16>,
     /// Each instance's latest read that found this snapshot the newest. The one that she heard of last comes first.
-    reads: Vec<Read>,
+    reads: SmallVec<[Read; 1]>,
     /// What the snapshot is known to say of these keys: each entry was checked against its anchors root.
     anchors: Vec<(PublicKey, Option<Entry>)>,
+    /// The latest circuits whose anchors it was found to list, each with the place of its endpoint's read. Every turn asks,
+    /// and neither a grant nor a course ever changes.
+    vouched: Cell<[Option<(LinkId, Option<u8>)>; 2]>,
 }
 
 /// A quorum-confirmed read of the directory.
@@ -107,7 +112,15 @@ impl Read {
 
 impl Grant {
     fn read_for(&self, course: &Course) -> Option<&Read> {
-        self.reads.iter().find(|read| read.begun.is_of(&course.process().0))
+        self.reads.get(usize::from(self.recall(course).unwrap_or_else(|| self.place_of_read(course))?))
+    }
+
+    fn place_of_read(&self, course: &Course) -> Option<u8> {
+        self.reads.iter().position(|read| read.begun.is_of(&course.process().0))?.try_into().ok()
+    }
+
+    fn recall(&self, course: &Course) -> Option<Option<u8>> {
+        self.vouched.get().into_iter().flatten().find(|(link, _)| *link == course.link).map(|(_, read)| read)
     }
 }
 
@@ -211,11 +224,19 @@ impl Leases {
 
     /// Whether the snapshot lists a circuit's anchors with the same places and circuit keys, or `None` if it must be asked.
     pub fn vouch_for(&self, course: &Course) -> Option<bool> {
-        course.anchors().iter().try_fold(true, |all, anchor| match self.listing(&anchor.key) {
+        let grant = self.current.as_ref()?;
+        if grant.recall(course).is_some() {
+            return Some(true);
+        }
+        let lists_all = course.anchors().iter().try_fold(true, |all, anchor| match self.listing(&anchor.key) {
             Listing::Listed(entry) => Some(all && entry.kind == anchor.kind && entry.circuit_key == anchor.circuit_key),
             Listing::Absent => Some(false),
             Listing::NotAsked => None,
-        })
+        })?;
+        if lists_all {
+            grant.vouched.update(|[latest, _]| [Some((course.link, grant.place_of_read(course))), latest]);
+        }
+        Some(lists_all)
     }
 
     /// Whether an answer waits for its number to reach the disk.
@@ -279,7 +300,7 @@ impl Leases {
         let earlier = self.current.iter().filter(|ours| ours.snapshot == snapshot).flat_map(|ours| &ours.reads);
         let others = earlier.filter(|other| other.endpoint != read.endpoint).copied();
         let reads = [read].into_iter().chain(others).take(READS_REMEMBERED).collect();
-        Some(Grant { head, snapshot, open_shards: lease.open_shards.clone(), reads, anchors })
+        Some(Grant { head, snapshot, open_shards: lease.open_shards.clone(), reads, anchors, vouched: Cell::default() })
     }
 
     /// Takes word that this number is on disk. Returns whether an answer waited for that.

@@ -32,6 +32,12 @@ pub struct Calls {
 impl Core {
     /// Calls go by the relays of the circuit in use, so nobody new sees her address.
     pub(super) fn call_the_absent(&mut self, turn: &mut Turn) {
+        if self.calls.next_at.is_none()
+            && !self.streams.has_had_any()
+            && self.prospects.sought(turn.now).next().is_none()
+        {
+            return self.calls.asked = None;
+        }
         let active = self.circuits.with_role(Role::Active).filter(|_| self.phase == Phase::Open);
         let needed = self.streams.instances(turn.now).into_iter().chain(self.prospects.sought(turn.now));
         let absent: Vec<Peer> = needed.filter(|it| active.is_some_and(|active| active.endpoint != it.key)).collect();

@@ -76,6 +76,9 @@ impl Core {
         } else {
             self.dialer.end_search(turn);
         }
+        if self.circuits.iter().all(|circuit| circuit.role != Role::Spare || circuit.id() == control) {
+            return;
+        }
         let answers_due = self.renewal.is_asking()
             || self.lacks_lease(turn.now).is_some()
             || self.dialer.stale && self.dialer.contacts_due > Some(turn.now);

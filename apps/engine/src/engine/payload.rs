@@ -157,6 +157,9 @@ impl Core {
 
     /// Has the attempts wait again that a circuit holds for its pace or a cue, if they should no longer leave by it.
     pub(super) fn take_back(&mut self, now: Stamp) {
+        if !self.circuits.iter().any(|circuit| circuit.has_flights() && circuit.wire.has_unsent()) {
+            return;
+        }
         for id in self.circuits.ids() {
             let circuit = &self.circuits[id];
             let flights = circuit.proving.iter().flat_map(|proving| &proving.flights);

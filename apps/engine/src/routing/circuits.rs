@@ -58,6 +58,10 @@ impl Circuits {
     /// The circuit for control messages. One on trial comes last, since it is the likeliest to fail. Of two
     /// alike, it is one to the `wanted` instance.
     pub fn control(&self, wanted: Option<PublicKey>, gives_no_lease: impl Fn(PublicKey) -> bool) -> Option<LinkId> {
+        let is_best = |it: &&Circuit| it.is_open() && !it.health.is_silent() && !gives_no_lease(it.endpoint);
+        if let Some(active) = self.with_role(Role::Active).filter(is_best) {
+            return Some(active.id());
+        }
         let open = self.iter().filter(|circuit| circuit.is_open());
         open.min_by_key(|it| (it.health.is_silent(), gives_no_lease(it.endpoint), it.role, Some(it.endpoint) != wanted))
             .map(Circuit::id)

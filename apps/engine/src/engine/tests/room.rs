@@ -13,3 +13,11 @@ fn the_room_that_a_burst_took_is_given_back() {
     assert_eq!(flights.sum::<usize>() + sim.core.offers.waiting.capacity(), 0);
     assert!(sim.try_one().is_proved());
 }
+
+#[test]
+#[ignore = "under callgrind it gives the figures of journal/the-clients-cost.md"]
+fn a_steady_load() {
+    let mut sim = super::working_with(1, |profile| profile.max_unproved = None);
+    sim.load(600, 2.5);
+    assert!(sim.history().values().filter(|trip| trip.is_proved()).count() > 1_400);
+}
