@@ -240,8 +240,8 @@ impl Driver {
     pub fn offer(&mut self, client: ClientId, offer: Offer) {
         self.looked = None;
         let core = &mut self.seats[client.0 as usize].core;
-        core.prefetch();
         if core.offer(offer, clock::now(), &mut self.shared) {
+            core.prefetch();
             self.turn(client);
         } else {
             self.carry_out(client);
@@ -370,8 +370,8 @@ impl Driver {
         self.transport.receive(wait, |link, came, arrived| {
             let Some(&client) = self.listeners.get(&link) else { return true };
             let seat = &mut self.seats[client.0 as usize];
-            seat.core.prefetch();
             if !std::mem::replace(&mut seat.stirred, true) {
+                seat.core.prefetch();
                 self.stirred.push(client);
             }
             match came {
