@@ -203,6 +203,11 @@ impl Outbox {
         }
     }
 
+    pub fn prefetch(&self) {
+        alibi_base::prefetch(&self.drafts[..]);
+        self.flying.first().into_iter().for_each(alibi_base::prefetch);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.drafts.is_empty() && self.queued.is_empty() && self.flying.is_empty()
     }

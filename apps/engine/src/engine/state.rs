@@ -179,6 +179,11 @@ impl Core {
     pub fn prefetch(&self) {
         prefetch(self);
         self.circuits.prefetch();
+        self.outbox.prefetch();
+        self.prospects.prefetch();
+        self.listed.prefetch();
+        self.progress.chooser.as_deref().into_iter().for_each(prefetch);
+        self.offers.waiting.front().into_iter().for_each(prefetch);
     }
 
     pub fn key(&self) -> PublicKey {

@@ -83,9 +83,14 @@ impl Circuits {
 
     pub fn prefetch(&self) {
         prefetch(&self.0[..]);
-        if let Some(circuit) = self.with_role(Role::Active) {
-            circuit.wire.prefetch();
+        for circuit in self.iter() {
+            prefetch(&circuit.relays[..]);
             circuit.proving.as_deref().into_iter().for_each(prefetch);
+        }
+        if let Some(Circuit { wire, proving: Some(proving), .. }) = self.with_role(Role::Active) {
+            wire.prefetch();
+            prefetch(&**proving.course.context());
+            proving.flights.values().take(2).for_each(prefetch);
         }
     }
 

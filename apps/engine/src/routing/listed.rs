@@ -21,6 +21,10 @@ pub struct Listed {
 }
 
 impl Listed {
+    pub fn prefetch(&self) {
+        alibi_base::prefetch(&self.known[..self.known.len().min(8)]);
+    }
+
     fn note(&mut self, relay: PublicKey, snapshot: u64) {
         let earlier = self.known.extract_if(.., |(key, _)| *key == relay).next();
         self.known.truncate(RELAYS_REMEMBERED - 1);

@@ -233,6 +233,10 @@ impl Prospects {
         self.all.len()
     }
 
+    pub fn prefetch(&self) {
+        self.all.get(self.latest.get()).into_iter().for_each(alibi_base::prefetch);
+    }
+
     fn place_of(&self, key: PublicKey) -> Option<usize> {
         let is_it = |&place: &usize| self.all.get(place).is_some_and(|it| it.bureau.peer.key == key);
         [self.latest.get()].into_iter().chain(0..self.all.len()).find(is_it).inspect(|&place| self.latest.set(place))
