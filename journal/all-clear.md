@@ -84,5 +84,27 @@ Every circuit that stopped was reset, so that her kernel would resend no payload
 
 Of those 205 alerts, one came from the reporters who send every 2 s, and the rest from those who send ten times a second. So the aim is missed for a busy reporter. The cost is one `getsockopt` for each read.
 
-What is left is probably payload that left between a reply and the report that finds its resend. The next thing to try is to take a message for Unproved in that time, as a strict count does (`is_in_doubt`).
-The report then comes after every acknowledgement. Clearing by a new circuit through the same relays was passed over, since its connection may take another way.
+Clearing by a new circuit through the same relays was passed over, since its connection may take another way.
+
+### Waiting near the count
+
+I guessed that what was left was payload that left between a reply and the report that finds its resend. That was a third of it. The rest left while an earlier message had no reply yet.
+These are four reporter-hours on the mobile link, on seed 100. The alerts are not merged as a desk would merge them.
+
+| Before a message leaves, these are taken for Unproved | Alerts | Proved | Held at p99, ms |
+|---|---|---|---|
+| None | 435 | 64,207 | 165 |
+| Replies that await their report | 295 | 63,876 | 189 |
+| Any undecided round trips, but one at most | 103 | 64,993 | 213 |
+| Two at most | 35 | 66,018 | 293 |
+| Three at most | 15 | 66,395 | 295 |
+| All | 0 | 64,593 | 387 |
+| **Kept:** all, for a second at most, and only while under eight others wait | 8 | 66,319 | 498 |
+
+The rules without those two limits were in the prover. They would hold a circuit with three losses to one message for each RTT, however long its batch or slow its service. No proof rests on this, so the kept rule is the engine's.
+Streams do not wait. On Wi-Fi the same hours went from 7 alerts to none, and the hold from 24 to 26 ms.
+
+## An outage that names no stage
+
+Under `echo` a probe needs a cue first, so a delay of 300 ms put its answer off by 600 ms, and more while she gave up on cue after cue. The circuit was taken for dead after 800 ms, although its endpoint's late cues kept coming.
+Those now keep it for up to 6 s. Of eight slow senders under a delay of 300 ms, four had named no stage, and now all do. At 600 ms it went from four to none in that world, but one fails in the test's. At 1,500 ms the circuit is dead before any cue comes.

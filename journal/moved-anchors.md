@@ -136,3 +136,22 @@ Whoever can pad every way can also silence that witness, which always hid more f
 The `outages` world starts a hijack in the same second, which had been counted too. Without it, five seeds at scale 0.03 on real processes gave 2.5 to 4.4 s from offer to saved at p99.9,
 and a p99 of 2.4 s, as with no fault. The longest were 2.7, 2.7, 2.8, 8.0 and 14.6 s. No anchor is involved: in the run that was traced, the delay took the last of one client's slack, and her offers
 were held until she had found another circuit. The hijack alone held another client's for 5.2 s.
+
+## A planner that took a proved disc's centre for the anchor's place
+
+After the bureau of `a_moved_endpoint_proves_again…` moved to Morocco, nobody proved again on 9 of seeds 0 to 31. The first guesses were the survey's new second watcher and its halved sweep, since the count had risen with those changes.
+The cause was older. A proved disc is centred on its root's survey, here Paris, and the planner filed the anchor's times under that area:
+
+- Its short times to Lisbon were thrown away as faster than light, so the only exits that could prove were not preferred.
+- Its long times to Paris became the time of the link within Paris, for every client of every bureau.
+- Volunteers that it watched seemed late.
+
+Any anchor that has rebooted, and whose nearest timer is in another town, did the same without moving.
+
+| Option | |
+|---|---|
+| Ignore its timings | Not built. It protects the others, and leaves its own clients with exits near the centre. |
+| Locate it by its timings | Not built. Few anchors give a poor fix, and its times would then spoil that area's links. |
+| **Kept:** an area of its own, once its disc is over 150 km wide | Its links are measured like any others, may be shorter than the centre's floor, and enter no fit. |
+
+Now every one of those seeds proves in the sixth second after the move, 103 to 232 of about 200 offers, against 0 to 128. Until a link has been measured it is still guessed from the centre, so some clients are refused for a few seconds.

@@ -44,7 +44,20 @@ A light sender does best not to ride early at all: the request that she rides on
 - A claim has one time by which she is to be told, and the circuit's RTT is taken off it. Far clients had set the p99.
 - A sender whose usual gap is under 0.64 s rides for four gaps, up to 0.8 s. With that limit at 1.6 s, one at a message a second saved 0.3 packets, and her runs fell from 2.06 claims to 1.88.
 - After a queue, all waits added up to 4.1 s, which made Proved round trips miss the 4 s that count as in time. They now add up to 3.2 s.
-  Each Unproved round trip had a run and a cell of its own, which in a burst were half of all packets. The first is still signed at once, and those of the next second share a run.
+  Each Unproved round trip had a run and a cell of its own, which in a burst were half of all packets. The first still leaves at once, and those of the next second [share a cell](#a-kill-after-a-queue).
+
+## A kill after a queue
+
+At first those later claims shared a run, and so waited up to a second to be signed. A diversion looks like a queue, so a client that was killed soon after one lost a fifth of its Unproved claims, where signing at once had lost a sixteenth.
+
+| Option | |
+|---|---|
+| Sign at once, and sign a longer run in its place as more come | Not built. An old disk could send both, and the log knows a repeat only by its run. |
+| Keep unsigned claims on disk | Not built, for the same reason |
+| **Kept:** sign each at once, and hold the runs | Up to six share a cell, one place in the window, one share of the budget and one copy of their context. |
+
+It costs a signature for each Unproved round trip, as before the thrift. In `peak-burst` at scale 0.01, on a machine of 7,000 packets a second, control packets for each round trip sent went from 8.45 to 8.53 on seed 3, and from 6.39 to 6.07 on seed 4.
+The test checks every 10 ms that each Unproved claim has been handed to her store. The share that a real kill loses was not measured again.
 
 ## A slow log
 
