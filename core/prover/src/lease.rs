@@ -89,9 +89,15 @@ struct Grant {
     reads: SmallVec<[Read; 1]>,
     /// What the snapshot is known to say of these keys: each entry was checked against its anchors root.
     anchors: Vec<(PublicKey, Option<Entry>)>,
-    /// The latest circuits whose anchors it was found to list, each with the place of its endpoint's read. Every turn asks,
-    /// and neither a grant nor a course ever changes.
-    vouched: Cell<[Option<(LinkId, Option<u8>)>; 2]>,
+    /// The latest circuits whose anchors it was found to list. Every turn asks, and neither a grant nor a course ever changes.
+    vouched: Cell<[Option<Vouched>; 2]>,
+}
+
+#[derive(Clone, Copy)]
+struct Vouched {
+    link: LinkId,
+    /// The place of its endpoint's read, if there is one.
+    read: Option<u8>,
 }
 
 /// A quorum-confirmed read of the directory.
@@ -112,15 +118,15 @@ impl Read {
 
 impl Grant {
     fn read_for(&self, course: &Course) -> Option<&Read> {
-        self.reads.get(usize::from(self.recall(course).unwrap_or_else(|| self.place_of_read(course))?))
+        self.reads.get(usize::from(self.recall(course).map_or_else(|| self.place_of_read(course), |it| it.read)?))
     }
 
     fn place_of_read(&self, course: &Course) -> Option<u8> {
         self.reads.iter().position(|read| read.begun.is_of(&course.process().0))?.try_into().ok()
     }
 
-    fn recall(&self, course: &Course) -> Option<Option<u8>> {
-        self.vouched.get().into_iter().flatten().find(|(link, _)| *link == course.link).map(|(_, read)| read)
+    fn recall(&self, course: &Course) -> Option<Vouched> {
+        self.vouched.get().into_iter().flatten().find(|it| it.link == course.link)
     }
 }
 
@@ -234,7 +240,8 @@ impl Leases {
             Listing::NotAsked => None,
         })?;
         if lists_all {
-            grant.vouched.update(|[latest, _]| [Some((course.link, grant.place_of_read(course))), latest]);
+            let vouched = Vouched { link: course.link, read: grant.place_of_read(course) };
+            grant.vouched.update(|[latest, _]| [Some(vouched), latest]);
         }
         Some(lists_all)
     }
