@@ -92,7 +92,8 @@ export const refresh = oneAtATime(async () => {
   const answer = await call(`items/${asked.item.id}${asked.isFirst ? "/thread" : ""}`).catch((why) => why);
   if (shown !== asked || !copy.isConnected) return;
   if (answer instanceof Error) {
-    ["facts", "verified"].forEach((id) => part(id).replaceChildren());
+    ["facts", "waiver", "verified", "message", "files", "certificate", "replied"].forEach((id) => part(id).replaceChildren());
+    asked.drawn = "";
     part("uncertified").textContent = answer.message;
   } else if (asked.isFirst) drawThread(asked.item, answer);
   else draw(asked, answer);

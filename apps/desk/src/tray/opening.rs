@@ -7,7 +7,7 @@ use std::sync::Arc;
 use alibi_parcel::{FILES, MESSAGE};
 use alibi_protocol::mail::ItemId;
 use alibi_records::item::Listed;
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use serde::Serialize;
 
 use super::words::Sought;
@@ -106,6 +106,7 @@ impl Tray {
     pub fn open(&self, id: ItemId) -> anyhow::Result<Opened> {
         let (look, entry) = (self.look()?, self.entry(id)?);
         let (folder, mut files) = (Folder::new(&look.desk, &self.out, id), Vec::new());
+        ensure!(folder.path.exists() || !look.desk.is_removed(id), "You have removed this item.");
         let read = folder.listed().and_then(|listed| {
             files.extend(listed.iter().filter(|file| file.path != MESSAGE).map(|file| Shown {
                 path: file.path.clone(),
