@@ -90,6 +90,12 @@ impl Browser {
         self.await_page();
     }
 
+    /// A browser may then fill a form in again.
+    pub fn reload(&mut self) {
+        self.call("Page.reload", json!({}));
+        self.await_page();
+    }
+
     /// Clicks something that leads to a new page, and waits for that.
     pub fn click_and_load(&mut self, selector: &str) {
         self.click(selector);

@@ -70,7 +70,7 @@ fn her_page_takes_consent_for_one_item_at_a_time_and_neither_page_calls_it_prove
     let (tab, is_ticked) = (&mut ana.tab, "document.getElementById('anyway').checked");
     tab.click("#anyway");
     assert_eq!(tab.eval(is_ticked), true);
-    tab.call("Page.reload", json!({}));
+    tab.reload();
     tab.until(&format!("document.getElementById('compose')?.checkVisibility() && !{is_ticked}"));
     tab.click("#anyway");
     tab.fill("#country", "NZ");

@@ -270,7 +270,7 @@ fn items_and_replies_arrive(network: &Network) {
         let ran = run("replies --home cy");
         (ran.out.contains(" read\n") && ran.out.contains(" unread\n")).then_some(()).ok_or(ran)
     });
-    let listed = run("desk list --home edna --out items");
+    let listed = run("desk list --home edna --out items").ok();
     let previews = BTreeSet::from_iter(listed.lines().filter_map(|line| line.strip_prefix("  | ")));
     assert!(previews.into_iter().eq(["fetched", "stored", "waiting"]), "{listed}");
     assert_eq!(listed.matches("unread; you have answered").count(), 1, "{listed}");
