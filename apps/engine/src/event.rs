@@ -10,7 +10,7 @@ use alibi_protocol::Findings;
 use alibi_protocol::advice::Forecast;
 use alibi_protocol::service::{Reply, Request};
 use alibi_protocol::streams::{ENVELOPE_BYTES, PIECE_BYTES};
-use alibi_records::receipts::ClaimId;
+use alibi_records::receipts::{ClaimId, Link};
 use alibi_records::word::KeyStart;
 use serde::{Deserialize, Serialize};
 
@@ -105,6 +105,7 @@ pub struct Outlook {
     pub max_rtt: Option<Duration>,
     pub waived: Waiver,
     pub landmarks: usize,
+    pub link: Link,
     pub timing: Timing,
     /// How long a request waits before it leaves, under [`Timing::Echo`].
     pub cue: Duration,

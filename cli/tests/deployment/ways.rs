@@ -48,6 +48,10 @@ fn she_joins_and_proves_where_only_port_443_is_open_and_her_proxy_waits_out_a_po
         sent if sent.code == Some(0) => Ok(()),
         sent => Err(sent),
     });
+    eventually("doctor names the link", || match internet.on(LAPTOP).run(&["doctor", "--home", "ann"]) {
+        ran if ran.code == Some(0) && ran.out.contains("TCP, since UDP does not get through") => Ok(()),
+        ran => Err(ran),
+    });
     internet.on(OPERATOR).run(&["admin", "add-editor", "ed", "--all-stories", "--out", "ed"]).ok();
     internet.on(OPERATOR).run(&["audit", "--home", "ed", "--export", "receipts.jsonl"]);
     let receipts = fs::read_to_string(internet.network.path("receipts.jsonl")).unwrap();

@@ -186,6 +186,7 @@ impl Failure {
             | Self::UnreachableHere
             | Self::PortClosed { .. }
             | Self::NoSuchSite
+            | Self::LookUpLate
             | Self::SiteSilent
             | Self::Busy
             | Self::NoDirectory => Fate::NotDelivered,
@@ -345,6 +346,8 @@ pub enum Failure {
     NoSuchSite,
     #[error("the site does not answer the bureau's web exit")]
     SiteSilent,
+    #[error("the bureau's web exit could not look that name up in time")]
+    LookUpLate,
 }
 
 #[cfg(test)]

@@ -3,12 +3,16 @@
 //! A name is looked up once, here. Only its global addresses are tried, so nothing that a name's owner answers can turn
 //! the exit on the bureau's own machines.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, ToSocketAddrs, UdpSocket};
 use std::num::NonZeroU16;
+use std::sync::Arc;
 use std::time::Duration;
 
+use alibi_base::PublicKey;
 use alibi_protocol::service::Failure;
+use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -18,7 +22,9 @@ use crate::connecting::connect;
 
 const LOOK_UP_TIME: Duration = Duration::from_secs(10);
 /// Each holds a thread until its name's servers answer, and the endpoint needs its other threads.
-static LOOK_UPS: Semaphore = Semaphore::const_new(64);
+static LOOK_UPS: Semaphore = Semaphore::const_new(256);
+/// So one page full of dead names holds up nobody else.
+const LOOK_UPS_EACH: usize = 16;
 
 /// IANA's special-purpose blocks, with multicast and the reserved block.
 const SPECIAL_V4: [([u8; 4], u32); 15] = [
@@ -56,26 +62,38 @@ impl Exit {
         (!ports.is_empty()).then_some(Self { ports, own: config.listen.ip() })
     }
 
-    pub async fn connect(self, host: String, port: u16) -> Result<TcpStream, Failure> {
+    pub async fn connect(self, client: PublicKey, host: String, port: u16) -> Result<TcpStream, Failure> {
         if !self.ports.contains(&port) {
             return Err(Failure::PortClosed { open: self.ports });
         }
-        let look_up = async {
-            let place = LOOK_UPS.acquire().await.ok()?;
-            let found = move || {
-                let _place = place;
-                let found = (host.as_str(), port).to_socket_addrs().into_iter().flatten();
-                Vec::from_iter(found.filter(|it| self.may_reach(it.ip())))
-            };
-            tokio::task::spawn_blocking(found).await.ok().filter(|found| !found.is_empty())
+        let find = move || {
+            let found = (host.as_str(), port).to_socket_addrs().into_iter().flatten();
+            Vec::from_iter(found.filter(|it| self.may_reach(it.ip())))
         };
-        let addresses = timeout(LOOK_UP_TIME, look_up).await.ok().flatten().ok_or(Failure::NoSuchSite)?;
+        let found = timeout(LOOK_UP_TIME, look_up(client, find)).await.ok().flatten().ok_or(Failure::LookUpLate)?;
+        let addresses = Some(found).filter(|found| !found.is_empty()).ok_or(Failure::NoSuchSite)?;
         connect(&addresses[..]).await.or(Err(Failure::SiteSilent))
     }
 
     fn may_reach(&self, address: IpAddr) -> bool {
         is_global(address) && address != self.own && !is_this_host(address)
     }
+}
+
+/// Runs `find` on a thread, in this client's turn. It keeps its places to its end, even if nobody waits for it any more.
+async fn look_up<T: Send + 'static>(client: PublicKey, find: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+    static SHARES: Mutex<BTreeMap<PublicKey, Arc<Semaphore>>> = Mutex::new(BTreeMap::new());
+    let share = {
+        let mut shares = SHARES.lock();
+        shares.retain(|_, share| Arc::strong_count(share) > 1);
+        shares.entry(client).or_insert_with(|| Semaphore::new(LOOK_UPS_EACH).into()).clone()
+    };
+    let places = (share.acquire_owned().await.ok()?, LOOK_UPS.acquire().await.ok()?);
+    let find = move || {
+        let _places = places;
+        find()
+    };
+    tokio::task::spawn_blocking(find).await.ok()
 }
 
 /// Its programs may trust whatever comes from itself. Only the host's own addresses can be bound.
@@ -133,6 +151,18 @@ mod tests {
                      64:ff9b::11.0.0.1 64:ff9b:1::10.0.0.1 2a00:1:64::10.0.0.1 2a00:1:64::169.254.1.1 2a00:1:a00:1:: \
                      2a00:1:2:c0a8:1:100:: 2a00:1:2:3:7f:0:100:0";
         assert_eq!([four, six, forms].map(global_among).concat(), [""; 0]);
+    }
+
+    #[tokio::test]
+    async fn one_reporters_look_ups_that_hang_hold_up_no_others() {
+        let (gates, waits): (Vec<_>, Vec<_>) = (0..300).map(|_| std::sync::mpsc::channel::<()>()).unzip();
+        for wait in waits {
+            let hanging = look_up(PublicKey([1; 32]), move || wait.recv());
+            assert!(futures_util::FutureExt::now_or_never(tokio::task::unconstrained(hanging)).is_none());
+        }
+        let others = timeout(Duration::from_secs(60), look_up(PublicKey([2; 32]), || "found")).await;
+        drop(gates);
+        assert_eq!(others, Ok(Some("found")));
     }
 
     /// Nothing is sent.

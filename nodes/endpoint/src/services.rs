@@ -78,7 +78,7 @@ impl Services {
                     (Err(_), Some(exit)) if is_for_the_web(&host, port) => {
                         return self
                             .streams
-                            .open(client, id, bell, exit.clone().connect(host, port))
+                            .open(client, id, bell, exit.clone().connect(client, host, port))
                             .await
                             .map(Reply::Opened);
                     }

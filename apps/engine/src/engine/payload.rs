@@ -347,9 +347,11 @@ impl Core {
             match (&status, ready.as_ref().ok().and_then(|id| self.circuits[*id].proving.as_ref())) {
                 (Status::Ready(id), Some(proving)) => {
                     let circuit = &self.circuits[*id];
-                    turn.tell(Event::Ready(
-                        proving.outlook(&circuit.path().unwrap_or_default(), circuit.wire.cue_time()),
-                    ))
+                    turn.tell(Event::Ready(proving.outlook(
+                        &circuit.path().unwrap_or_default(),
+                        circuit.wire.cue_time(),
+                        circuit.link(),
+                    )))
                 }
                 (Status::Blocked { cause, .. }, _) => turn.tell(Event::Blocked(cause.clone())),
                 _ => {}

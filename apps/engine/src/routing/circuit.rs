@@ -164,7 +164,7 @@ impl Proving {
         cells(request.cargo().len()).max(back)
     }
 
-    pub fn outlook(&self, path: &Path, cue: Duration) -> Outlook {
+    pub fn outlook(&self, path: &Path, cue: Duration, link: Link) -> Outlook {
         let sealed = self.course.context();
         let max_rtt_us =
             |last: Timings| Some(last.rtt_us.saturating_add_signed(self.course.terms().tightest(&last)?.1 as i32));
@@ -175,6 +175,7 @@ impl Proving {
             max_rtt: self.last.filter(|_| !self.course.is_anyway()).and_then(max_rtt_us).map(time),
             waived: sealed.context().session.waived.clone(),
             landmarks: sealed.context().landmarks().count(),
+            link,
             cue,
             timing: self.course.timing(),
             bytes_per_s: [path.slow_rate(), path.greatest_rate(u32::MAX)]

@@ -8,6 +8,7 @@ use alibi_base::BadInput;
 use alibi_client::{Client, Outlook, Profile, Refusal, Reporter};
 use alibi_places::{describe, describe_area};
 use alibi_proof::Timing;
+use alibi_records::receipts::Link;
 use serde_json::{Value, json};
 
 use super::SessionArgs;
@@ -67,7 +68,10 @@ async fn examine(reporter: &Reporter, profile: Profile, service: &str, json: &Js
     let client = started?;
     let outlook = client.ready().await;
     match &outlook {
-        Ok(outlook) => line(json, "Circuit", &in_words(outlook))?,
+        Ok(outlook) => {
+            line(json, "Circuit", &in_words(outlook))?;
+            line(json, "Link", link_in_words(outlook.link))?;
+        }
         Err(cause) => line(json, "Problem", &cause.to_string())?,
     }
     let closed = match client.close(SAVE_PATIENCE).await {
@@ -105,6 +109,16 @@ pub fn timing_in_words(timing: Timing) -> &'static str {
     match timing {
         Timing::Own => "own (by this machine's clock)",
         Timing::Echo => "echo (by the network's clocks, since this machine may be virtual or you chose that)",
+    }
+}
+
+fn link_in_words(link: Link) -> &'static str {
+    match link {
+        Link::Udp => "UDP",
+        Link::Tcp => {
+            "TCP, since UDP does not get through. Commands start later and uploads are slower; a network that passes UDP, \
+             such as a phone's hotspot, would mend that"
+        }
     }
 }
 

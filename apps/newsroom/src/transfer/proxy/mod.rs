@@ -111,9 +111,9 @@ impl Complaint {
                 StreamError::Endpoint(
                     Failure::Unlisted { .. } | Failure::UnlistedHere { .. } | Failure::PortClosed { .. },
                 ) => Denial::Unlisted,
-                StreamError::Endpoint(Failure::Unreachable | Failure::NoSuchSite | Failure::SiteSilent) => {
-                    Denial::ServiceDown
-                }
+                StreamError::Endpoint(
+                    Failure::Unreachable | Failure::NoSuchSite | Failure::LookUpLate | Failure::SiteSilent,
+                ) => Denial::ServiceDown,
                 StreamError::Carrier(_) | StreamError::Endpoint(Failure::NoDirectory) => Denial::NoWay,
                 _ => Denial::Other,
             },
