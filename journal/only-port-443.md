@@ -25,3 +25,17 @@ An editor calls witnesses, directory replicas and log replicas, at any ports. On
 
 An audit needs the directory anyway, so the gateway adds no new thing that must be up. QUIC's migration makes a change of gateway a mere change of address, so calls under way survive it.
 It takes only editors', spares' and the operator's keys, and sends only to listed nodes. Otherwise strangers could use it to get behind a firewall that trusts the directory's address.
+
+One run on a busy shared machine, with a development build in network namespaces: `desk fetch` of a 12 MB item on a line of 50 Mbit/s. Every copy was whole and certified.
+
+| Her network | One editor | Three on that line |
+|---|---|---|
+| UDP, 8 ms, 0.1% loss | 4.5 s | 7.1 to 10.8 s |
+| Only port 443 | 7.0 s | 7.6 to 11.5 s |
+| The same, and a gateway in use is killed after 4 s | | 8.7 to 13.1 s |
+| It is paused | | 11.1 to 14.4 s |
+| Its host loses power, with its log replica | | 13.3 to 16.1 s |
+| UDP, 60 ms, 1% loss | 6.0 s | |
+| Only port 443, on that link | 9.6 s | |
+
+An editor behind an HTTP proxy is still not served.

@@ -12,12 +12,14 @@
 | The table of blocks | Its own, from IANA's registry | `Scope`, which calls the blocks for documentation public, since test networks use them. Rust's `is_global` is not stable. |
 | Errors | Kinds of their own | `Unreachable`, which has the endpoint test its inbox. Any dead site would have set that off. |
 
-"No such name" and "only private addresses" are one error, or a reporter could list the bureau's inner names. 
+"No such name" and "only private addresses" are one error, or a reporter could list the bureau's inner names.
 
 Look-ups block, and share a pool of threads with the endpoint's other work. The first design allowed 64 at once, in one queue. While one reporter asked for 200 names at a silent name server,
-messages and listed services were unharmed, but another reporter got 0 of 10 pages by the exit, each after 10 s. Each reporter now has 16 places of 256. Sixteen such reporters can still fill them, which only an asynchronous resolver would mend.
+messages and listed services were unharmed, but another reporter got 0 of 10 pages by the exit, each after 10 s. Each reporter now has 16 places of 256, and the same script gave 10 of 10, the slowest in 2.9 s. Sixteen such reporters can still fill them, which only an asynchronous resolver would mend.
 
 NAT64 under a network's own prefix cannot be recognised for sure. The exit refuses IPv6 addresses that would stand for a private IPv4 address under any layout of RFC 6052.
 That also refuses about 1 in 100 addresses with a random tail, by arithmetic. Such a site is still reached by its other addresses.
 
 The test runs Chromium without `--host-resolver-rules`, since with that flag "no DNS query" would hold whatever the proxy did. It ends with a query of its own, to show that the counter works.
+
+With ten fetches at once, killing the endpoint cut 6 to 9 of 40 in three runs. Each of those failed in `curl`, and no page was wrong.
