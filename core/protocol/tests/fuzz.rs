@@ -102,7 +102,7 @@ fn no_changed_hello_or_registration_is_still_signed() {
     };
     let ticket = Ticket { position: 3, seal: [4; 16] };
     let signed = Registration::new(&identity(), descriptor, ticket);
-    let request = registration::Request { nonce: u64::MAX, registration: Some(signed.clone()) }.encode();
+    let request = registration::Request::new(u64::MAX, Some(signed.clone())).encode();
     for mutant in mutants(request.clone()).filter_map(|bytes| registration::Request::decode(&bytes)?.ok()?.registration)
     {
         assert_eq!(mutant.is_signed(), mutant == signed);

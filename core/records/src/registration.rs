@@ -82,7 +82,6 @@ pub struct Registration {
     signature: Signature,
     /// Whether this run of the node checks its own place. Bare padding reads as false.
     pub checks_place: bool,
-    pub release: Release,
 }
 
 impl Registration {
@@ -92,7 +91,7 @@ impl Registration {
 
     fn signed(identity: &Identity, descriptor: Descriptor, ticket: Ticket, checks_place: bool) -> Self {
         let signature = identity.sign(Self::purpose(checks_place), &codec::encode(&(&descriptor, ticket)));
-        Self { key: identity.public(), descriptor, ticket, signature, checks_place, release: Release::own() }
+        Self { key: identity.public(), descriptor, ticket, signature, checks_place }
     }
 
     fn purpose(checks_place: bool) -> &'static str {
@@ -117,9 +116,15 @@ pub struct Request {
     pub nonce: u64,
     /// `None` asks for a ticket.
     pub registration: Option<Registration>,
+    /// It is only advice, and so is outside the signature.
+    pub release: Release,
 }
 
 impl Request {
+    pub fn new(nonce: u64, registration: Option<Registration>) -> Self {
+        Self { nonce, registration, release: Release::own() }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = codec::encode(self);
         bytes.resize(REQUEST_BYTES - 1, 0);
@@ -378,7 +383,7 @@ impl Registrar {
         }
         self.due = now + self.jittered(self.retry);
         self.retry = (self.retry * 3 / 2).min(LONGEST_RETRY);
-        let ask = Request { nonce: self.nonce, registration: None }.encode();
+        let ask = Request::new(self.nonce, None).encode();
         let untried = self.registries.iter().filter(|registry| !self.tried.contains(registry));
         untried.map(|registry| (*registry, ask.clone())).collect()
     }
@@ -435,7 +440,7 @@ impl Registrar {
 
     fn registration(&self, ticket: Ticket) -> Vec<u8> {
         let registration = Registration::signed(&self.identity, self.descriptor.clone(), ticket, self.is_anchor());
-        Request { nonce: self.nonce, registration: Some(registration) }.encode()
+        Request::new(self.nonce, Some(registration)).encode()
     }
 
     /// Between one and one and a half times as long, so that nodes started together drift apart.
@@ -557,7 +562,7 @@ mod tests {
 
     #[test]
     fn a_node_of_another_version_is_told_which_side_is_older() {
-        let request = Request { nonce: 7, registration: None };
+        let request = Request::new(7, None);
         assert_eq!(Request::decode(&request.encode()), Some(Ok(request.clone())));
         for (change, told) in [(1, Mismatch::Older), (-1, Mismatch::Newer)] {
             let mut bytes = request.encode();

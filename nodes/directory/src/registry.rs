@@ -216,7 +216,7 @@ fn point(state: &State, sign::Question { relay, nonce }: sign::Question, from: I
 
 impl Registry {
     /// The answer, if there is one at once.
-    fn answer(&self, datagram: &Datagram, Request { nonce, registration }: Request) -> Option<Answer> {
+    fn answer(&self, datagram: &Datagram, Request { nonce, registration, release }: Request) -> Option<Answer> {
         let (from, local) = (datagram.peer, datagram.local);
         let Some(registration) = registration else {
             let position = self.replica.local(|state| state.listing.position()).ok()?;
@@ -241,7 +241,7 @@ impl Registry {
         }
         let place = self.waiting.try_reserve().ok()?;
         let waiting = registration.is_signed().then_some(Waiting { from, local, nonce, application })?;
-        self.releases.note(registration.key, registration.release);
+        self.releases.note(registration.key, release);
         match second_address::stated(&waiting.application) {
             Some(_) if !is_anchor => drop(self.unchecked.try_send(waiting)),
             _ => place.send(waiting),

@@ -49,7 +49,7 @@ impl Calendar {
         }
         self.told.clear();
         (self.nonce, self.due, self.gap) = (self.nonce.wrapping_add(1), now + self.gap, LONGEST_GAP.min(2 * self.gap));
-        Some(Request { nonce: self.nonce, registration: None }.encode())
+        Some(Request::new(self.nonce, None).encode())
     }
 
     /// Takes a registry's datagram, and returns whether it answers the question.

@@ -134,7 +134,7 @@ pub fn registration() -> Registration {
 }
 
 pub fn registrations() -> Vec<Vec<u8>> {
-    vec![Request { nonce: 1, registration: Some(registration()) }.encode()]
+    vec![Request::new(1, Some(registration())).encode()]
 }
 
 pub fn ups() -> Vec<Vec<u8>> {

@@ -71,7 +71,7 @@ impl Directory {
 
     /// Answers a datagram at a replica's registry. Nobody forges one here, so tickets have no seal.
     pub fn register(&mut self, replica: NodeId, frame: &Frame, bytes: &[u8], network: &mut Network) -> Option<()> {
-        let Request { nonce, registration } = Request::decode(bytes)?.ok()?;
+        let Request { nonce, registration, .. } = Request::decode(bytes)?.ok()?;
         self.group.call(replica, network)?;
         let answer = match registration {
             None => Answer::Ticket { nonce, ticket: Ticket { position: self.listing.position(), seal: [0; 16] } },
