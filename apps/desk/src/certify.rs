@@ -16,6 +16,7 @@ use alibi_verify::{Certificate, Listing};
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use tokio::sync::OnceCell;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::folder::Folder;
@@ -43,16 +44,9 @@ pub struct Certifier<'a> {
 }
 
 impl<'a> Certifier<'a> {
-    /// Call it once the bureaus have listed their items.
-    pub fn new(shards: &'a Shards, network: &'a Network, memory: &'a Memory) -> Self {
-        Self {
-            shards,
-            network,
-            memory,
-            has_failed: AtomicBool::new(false),
-            begun: Instant::now(),
-            cosigned: OnceCell::new(),
-        }
+    /// The bureaus had listed their items when it was `begun`. The earlier that is, the surer it is that one check serves all.
+    pub fn new(shards: &'a Shards, network: &'a Network, memory: &'a Memory, begun: Instant) -> Self {
+        Self { shards, network, memory, has_failed: AtomicBool::new(false), begun, cosigned: OnceCell::new() }
     }
 
     /// Asks about an item that is still coming, so that the log makes its check meanwhile. The answer is not used.
@@ -77,13 +71,16 @@ impl<'a> Certifier<'a> {
         word.take_if(|word| self.memory.outdates(word)).iter().try_for_each(set_aside)?;
         let mut is_retired = kept.as_ref().is_some_and(|it| folder.check(it).is_ok_and(|it| it.is_by_retired_key));
         let write = |certificate: &Certificate| {
-            files::write_durably(&path, certificate.to_json().as_bytes()).with_context(|| path.display().to_string())
+            let (path, json) = (path.clone(), certificate.to_json());
+            spawn_blocking(move || {
+                files::write_durably(&path, json.as_bytes()).with_context(|| path.display().to_string())
+            })
         };
         // No cosigner may have answered when it was written.
         if let Some((kept, word)) = kept.filter(|kept| !kept.has_checkpoint()).zip(word.as_ref())
             && let Some(footing) = self.footing(word).await
         {
-            write(&kept.with(footing))?;
+            write(&kept.with(footing)).await??;
         }
         let patience = if word.is_none() { self.begun + CLOSING_TIME } else { Instant::now() };
         while (std::mem::take(&mut is_retired) || !word.as_ref().is_some_and(Word::is_final))
@@ -97,7 +94,7 @@ impl<'a> Certifier<'a> {
             }
             let certificate = self.footing(&newer).await.into_iter().fold(certificate, Certificate::with);
             fuller.into_iter().try_for_each(set_aside)?;
-            write(&certificate)?;
+            write(&certificate).await??;
             if word.insert(newer).is_final() || Instant::now() >= patience {
                 break;
             }

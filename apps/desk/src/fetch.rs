@@ -15,7 +15,7 @@ use anyhow::{Context, anyhow};
 use futures_util::future::join_all;
 use futures_util::{FutureExt, StreamExt, stream};
 use serde::Serialize;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::bureau::Bureau;
 use crate::certify::Certifier;
@@ -27,8 +27,8 @@ use crate::take::{Copies, Stored, Taken, Taker};
 use crate::under_way::{Left, UnderWay};
 use crate::{Absence, Absent, Desk, Facts, Item, Stranded, Unreached};
 
-/// A short item is nearly all waiting, for the bureau, the log and her disk. A replica takes no more calls at once.
-const ITEMS_AT_ONCE: usize = 32;
+/// A short item is nearly all waiting, since the log asks the directory about each call. Each holds a few files open.
+const ITEMS_AT_ONCE: usize = 56;
 /// Items are fetched without the log after this long. The next fetch reads on from where this one came to.
 const LOG_TIME: Duration = Duration::from_secs(20);
 const FOR_OTHERS: &str = "it is sealed only to other keys. Ask an earlier editor of its story, or whoever has her spare, to \
@@ -156,6 +156,7 @@ impl Desk {
         let mut stock = Stock::default();
         let expected = Vec::from_iter(memory.delivered.keys().copied());
         let listings = join_all(bureaus.iter().map(|bureau| list(bureau, stories.as_deref(), &expected))).await;
+        let listed_at = Instant::now();
         for (bureau, listing) in bureaus.iter().zip(listings) {
             report.troubles.extend(
                 stock
@@ -181,7 +182,7 @@ impl Desk {
             .iter_mut()
             .for_each(|(_, copies)| copies.retain(|it| !it.keys.is_empty() || !memory.others.contains(&it.held.file)));
         wanted.sort_by_cached_key(|(id, copies)| (!taker.lacks(*id), copies.first().map(|it| it.held.size)));
-        let certifier = &Certifier::new(shards, &self.network, &memory);
+        let certifier = &Certifier::new(shards, &self.network, &memory, listed_at);
         let first_new = wanted.iter().find(|(id, copies)| !copies.is_empty() && taker.lacks(*id)).map(|(id, _)| *id);
         let takes = wanted.into_iter().map(|(id, copies)| async move {
             let taken = tokio::select! {
@@ -191,14 +192,16 @@ impl Desk {
             };
             let (taken, folder) = (taken.ok_or(id)?, Folder::new(self, out, id));
             let before = folder.certificate();
-            let confirmed = stock.confirm(&taken, &copies, bureaus).await;
-            if !taker.has(id) {
-                return Ok((id, confirmed, before, Ok(None), None, taken, folder));
-            }
-            let (word, stamp) = match taker.turn(id).await {
-                Ok(_turn) => (certifier.certify(&folder).await, settled::stamp(&folder.path)),
-                Err(why) => (Err(why), None),
+            let certify = async {
+                if !taker.has(id) {
+                    return (Ok(None), None);
+                }
+                match taker.turn(id).await {
+                    Ok(_turn) => (certifier.certify(&folder).await, settled::stamp(&folder.path)),
+                    Err(why) => (Err(why), None),
+                }
             };
+            let (confirmed, (word, stamp)) = tokio::join!(stock.confirm(&taken, &copies, bureaus), certify);
             Ok::<_, ItemId>((id, confirmed, before, word, stamp, taken, folder))
         });
         let mut takes = stream::iter(Vec::from_iter(takes)).buffer_unordered(ITEMS_AT_ONCE);

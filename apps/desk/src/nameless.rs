@@ -21,7 +21,7 @@ impl Desk {
         let listing = Listing::read(path)?;
         let folder = Folder::at(self, path.into(), ItemId::new(&listing.statement.sender, listing.statement.item));
         let (shards, memory) = (self.connect(Vec::new()).await?.shards, Memory::of(self)?);
-        let certifier = Certifier::new(&shards, &self.network, &memory);
+        let certifier = Certifier::new(&shards, &self.network, &memory, tokio::time::Instant::now());
         let (certificate, word) =
             certifier.without_name(listing, &folder).await?.context("the log has no word on this item for you")?;
         ensure!(word.sender_name.is_none(), "the log has named her all the same");

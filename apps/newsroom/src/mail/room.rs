@@ -6,9 +6,11 @@
 /// A session takes about as much of her link as so many bytes of an item do.
 const SESSION_BYTES: u64 = 128 << 10;
 /// The most sessions' worth that is on its way.
-const MOST: u64 = 40;
+const MOST: u64 = 48;
 /// What each item that went in time adds, for each session's worth of it, until company has made items late. Then it adds one.
-const GROWTH: u64 = 3;
+const GROWTH: f64 = 5.0;
+/// What each late one takes off. So the room halves if all that it holds are late, and a machine's hiccup costs little.
+const SHRINKING: f64 = 0.5;
 /// Nothing is added while company has made more than one item in so many late, not counting the first.
 const ITEMS_PER_LATE: u64 = 10;
 /// An item does not wait for one that is so many times as large. That one's pace leaves room for a little more.
@@ -31,14 +33,11 @@ impl Load {
 /// Stands for an item on its way.
 pub struct Place {
     load: Load,
-    /// Those before it left. Items that met one queue halve the room once.
-    halvings: u64,
     is_alone: bool,
 }
 
 pub struct Room {
-    sessions: u64,
-    halvings: u64,
+    sessions: f64,
     /// Those that had the room to themselves show how often her link makes items late anyway.
     alone: Arrivals,
     in_company: Arrivals,
@@ -52,7 +51,7 @@ struct Arrivals {
 
 impl Default for Room {
     fn default() -> Self {
-        Self { sessions: 1, halvings: 0, alone: Arrivals::default(), in_company: Arrivals::default() }
+        Self { sessions: 1.0, alone: Arrivals::default(), in_company: Arrivals::default() }
     }
 }
 
@@ -62,34 +61,36 @@ impl Room {
         let peers = moving.iter().map(|it| it.sessions).filter(|sessions| *sessions < DWARFS * item.sessions);
         let taken: u64 = peers.sum();
         let is_wary = item.is_wary || moving.iter().any(|it| it.is_wary);
-        taken == 0 || !is_wary && taken + item.sessions <= self.sessions
+        taken == 0 || !is_wary && taken + item.sessions <= self.sessions()
     }
 
     pub fn place(&self, load: Load) -> Place {
-        Place { load, halvings: self.halvings, is_alone: self.sessions <= load.sessions }
+        Place { load, is_alone: self.sessions() <= load.sessions }
     }
 
     /// Takes whether a queue may have held up a round trip of an item.
-    pub fn arrived(&mut self, Place { load: item, halvings, is_alone }: Place, was_late: bool) {
+    pub fn arrived(&mut self, Place { load: item, is_alone }: Place, was_late: bool) {
         // A long upload has a few late pieces on any link.
         if item.sessions > MOST {
             return;
         }
         let arrivals = if is_alone { &mut self.alone } else { &mut self.in_company };
         (arrivals.all, arrivals.late) = (arrivals.all + 1, arrivals.late + u64::from(was_late));
-        if was_late && halvings == self.halvings {
-            (self.sessions, self.halvings) = (self.sessions.div_ceil(2), halvings + 1);
-        } else if !was_late {
-            self.sessions = MOST.min(self.sessions + self.growth() * item.sessions);
-        }
+        let change = if was_late { -SHRINKING } else { self.growth() };
+        self.sessions = (self.sessions + change * item.sessions as f64).clamp(1.0, MOST as f64);
     }
 
-    fn growth(&self) -> u64 {
+    /// The sessions' worth that may be on its way.
+    pub fn sessions(&self) -> u64 {
+        self.sessions as u64
+    }
+
+    fn growth(&self) -> f64 {
         let Self { alone, in_company, .. } = self;
         let late_anyway = (in_company.all * alone.late).div_ceil(alone.all.max(1));
         match in_company.late.saturating_sub(late_anyway + 1) {
             0 => GROWTH,
-            made_late => u64::from(made_late * ITEMS_PER_LATE <= alone.all + in_company.all),
+            made_late => f64::from(made_late * ITEMS_PER_LATE <= alone.all + in_company.all),
         }
     }
 }
@@ -120,7 +121,7 @@ mod tests {
 
     #[test]
     fn notes_fill_a_fast_link_and_seldom_crowd_a_slow_one() {
-        assert_eq!(send_notes(100, load(500)), (8, 0));
+        assert_eq!(send_notes(100, load(500)), (7, 0));
         for most in [1, 3, 10] {
             let (_, late) = send_notes(most, load(500));
             assert!(late <= 40, "{late} are late where {most} fit");
@@ -131,7 +132,7 @@ mod tests {
     fn a_link_that_makes_items_late_anyway_still_carries_many() {
         let (mut room, mut sent, mut rounds) = (Room::default(), 0, 0);
         while sent < 200 {
-            for place in Vec::from_iter((0..room.sessions).map(|_| room.place(load(500)))) {
+            for place in Vec::from_iter((0..room.sessions()).map(|_| room.place(load(500)))) {
                 sent += 1;
                 room.arrived(place, sent % 4 == 1);
             }
@@ -143,7 +144,7 @@ mod tests {
     #[test]
     fn wary_notes_go_one_at_a_time() {
         assert_eq!(send_notes(1, Load::new(500, true)), (200, 0));
-        let room = Room { sessions: MOST, ..Room::default() };
+        let room = Room { sessions: MOST as f64, ..Room::default() };
         assert!(!room.fits(load(500), &[Load::new(1 << 30, true), load(500)]));
     }
 

@@ -14,7 +14,7 @@ use alibi_protocol::mail::ItemId;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use super::entry::{Entry, TURN_POLL};
 use super::outbox::{FIRST_WAIT, LONGEST_WAIT};
@@ -29,6 +29,8 @@ const HEAD_START: Duration = Duration::from_secs(2);
 /// How often it looks at its attempts and for new items, and for old items that wait again.
 const LOOK_EVERY: Duration = TURN_POLL;
 const REREAD_EVERY: Duration = Duration::from_secs(5);
+/// Items that start together stay in step, and queue behind each other at each. So a room's worth start over this time.
+const STARTING: Duration = Duration::from_millis(800);
 /// An attempt that has told of no progress for this long stands still.
 const STILL_AFTER: Duration = Duration::from_secs(5);
 /// Before that it has its parcel to read through, at no less than this.
@@ -130,15 +132,20 @@ impl<'a, H: Host> Round<'a, H> {
     /// Whatever fails, every attempt is waited for, so that its session gets its count.
     pub async fn run(mut self, asking: impl Future<Output = anyhow::Result<bool>>) -> anyhow::Result<bool> {
         let (mut asking, mut asked, mut attempts) = (pin!(asking), None, FuturesUnordered::new());
-        let start_at = Instant::now() + HEAD_START;
+        let (start_at, mut next_at) = (Instant::now() + HEAD_START, Instant::now());
         loop {
             let mut waits_for_turn = false;
-            if (asked.is_some() || start_at <= Instant::now()) && !self.is_interrupted() {
+            let is_due = next_at <= Instant::now() || attempts.is_empty();
+            if is_due && (asked.is_some() || start_at <= Instant::now()) && !self.is_interrupted() {
                 self.take_pulses();
                 self.look();
-                while let Some((entry, pulse)) = self.start_next(&mut waits_for_turn) {
+                if let Some((entry, pulse)) = self.start_next(&mut waits_for_turn) {
                     attempts.push(attempt(self.outbox, entry, Watched { host: self.host, pulse }));
+                    next_at = Instant::now() + LOOK_EVERY.min(STARTING / self.room.sessions() as u32);
                 }
+            }
+            if next_at <= Instant::now() {
+                next_at = Instant::now() + LOOK_EVERY;
             }
             if let Some(is_well) = asked.filter(|_| attempts.is_empty() && !waits_for_turn) {
                 return self.error.map_or(Ok(is_well && self.queue.is_empty()), Err);
@@ -151,7 +158,7 @@ impl<'a, H: Host> Round<'a, H> {
                     self.read.clear();
                 }
                 Some((item, outcome)) = attempts.next() => self.ended(item, outcome),
-                () = sleep(LOOK_EVERY) => {}
+                () = sleep_until(next_at) => {}
             }
         }
     }
