@@ -25,6 +25,8 @@ const SECOND_SHARES: [f64; 2] = [0.99, 0.8];
 const SPARING: (usize, u32) = (4, 8);
 /// What a rest leaves of the rate on a link that her questions crowd, and of her count of pieces.
 const AFTER_REST: (f64, f64) = (0.6, 0.8);
+/// The share of so many round trips that jitter may spoil, above so many cells a second. Below that it spoils no fewer.
+const LATE: (f64, f64, f64) = (0.05, 64.0, 250.0);
 const PIECES_REMEMBERED: f64 = 1_000.0;
 
 #[derive(Debug, Default)]
@@ -41,6 +43,8 @@ pub struct Pace {
     /// Her recent pieces that were in time, and that were not, and whether those have slowed her.
     pieces: [f64; 2],
     was_crowded: bool,
+    /// Of her recent round trips, by jitter.
+    late_share: f64,
     /// Whether bulk has ever waited for its turn.
     has_had_bulk: bool,
     /// Whether a round trip of bulk was ever later than jitter explains.
@@ -229,12 +233,15 @@ impl Pace {
         self.size.learn(ticket.cells + 1, false);
         self.count_piece(spare_us < 0);
         self.answered_cells = self.answered_cells.saturating_add(ticket.cells);
-        if f64::from(spare_us) / 1e6 < -f64::from(REACH) * self.path.jitter_s {
+        let is_stall = f64::from(spare_us) / 1e6 < -f64::from(REACH) * self.path.jitter_s;
+        if is_stall {
             self.has_stalled |= ticket.is_bulk;
         } else if spare_us < 0 {
             self.size.was_late();
         }
-        ticket.was_held &= !(self.was_crowded && self.is_crowded());
+        self.late_share += (f64::from(spare_us < 0 && !is_stall) - self.late_share) / LATE.1;
+        // The rate then rises no more.
+        ticket.was_held &= !(ticket.is_bulk && self.uses_up_circuits() || self.was_crowded && self.is_crowded());
         self.rate.answered(&ticket, &passage, &self.path, &mut self.pacer, seconds(now));
     }
 
@@ -248,6 +255,11 @@ impl Pace {
         if self.rate.lost(ticket, passage.arrived(), &self.path, &mut self.pacer, seconds(now)) {
             self.size = self.size.afresh();
         }
+    }
+
+    /// Whether a connection is late so often that its count cannot fade. Jitter spoils more the fuller a link is.
+    fn uses_up_circuits(&self) -> bool {
+        !self.path.has_pieces && self.late_share > LATE.0 && self.rate.cells_per_s > LATE.2
     }
 
     fn count_piece(&mut self, is_spoiled: bool) {

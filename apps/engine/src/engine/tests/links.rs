@@ -478,13 +478,12 @@ fn after_stalls(case: Case, between_ms: u64) -> Bulk {
 #[test]
 fn it_recovers_from_an_endpoint_that_has_stalled_again_and_again() {
     for (timing, seed) in TIMINGS.into_iter().flat_map(|timing| (0..3).map(move |seed| (timing, seed))) {
-        let between_ms = [50, 200, 600][seed as usize];
-        let mut bulk = after_stalls(Case { timing, seed, ..link(20.0) }, between_ms);
-        if between_ms == 50 {
-            // No circuit has served for 18 s, so her wait for the next has grown. The pace gets 2 s from its end.
-            assert!((0..30).any(|_| bulk.run(Duration::from_secs(1)).bytes > 0), "{timing:?}");
+        let mut bulk = after_stalls(Case { timing, seed, ..link(20.0) }, [50, 200, 600][seed as usize]);
+        // If no circuit has served for long, her back-off or her pause may outlast this. The pace gets 2 s from its end.
+        if bulk.run(Duration::from_secs(8)).bytes == 0 {
+            assert!((0..40).any(|_| bulk.run(Duration::from_secs(1)).bytes > 0), "{timing:?}, seed {seed}");
         }
-        bulk.run(Duration::from_secs(if between_ms == 50 { 2 } else { 10 }));
+        bulk.run(Duration::from_secs(2));
         let (goodput, _) = bulk.measure(3);
         assert!(goodput > 0.7, "{timing:?}, seed {seed}: {goodput}");
     }
