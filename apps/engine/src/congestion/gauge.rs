@@ -96,6 +96,11 @@ impl Gauge {
         self.missing > MOST_MISSING * RECENT_CELLS
     }
 
+    /// How much longer than usual even the quickest cells of a round trip took.
+    pub fn delay_s(&self, passage: &Passage) -> f64 {
+        delays_s(passage).iter().sum::<f64>() - self.base_s
+    }
+
     pub fn has_just_cut(&self) -> bool {
         self.cuts_in_a_row > 0
     }

@@ -109,7 +109,7 @@ impl Pace {
     /// Whether bulk fills a link on which one more cell takes all of the slack, as another circuit's handshakes would.
     pub fn is_too_narrow_to_share(&self) -> bool {
         let is_narrow = self.rate.cells_per_s < (1.5 * SLOW_LINK).min(1.0 / self.path.slack_s);
-        is_narrow && self.has_had_bulk && !self.rate.search.is_on()
+        is_narrow && self.has_had_bulk && self.answered_cells > 2 * FIRST_WINDOW_CELLS
     }
 
     /// The time between two cells.

@@ -26,6 +26,8 @@ pub struct Policer {
     arrived: VecDeque<(f64, u32)>,
     spell: Option<Spell>,
     known: Option<Known>,
+    /// When the latest round trip left that a stall or a queue held.
+    held_s: f64,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -57,10 +59,16 @@ impl Policer {
         self.arrived.extend(ticket.is_bulk.then_some((ticket.at_s, cells)));
     }
 
+    /// Takes a round trip that came far too late. Those around it may be taken for lost, but no policer dropped them.
+    pub fn held(&mut self, ticket: &Ticket) {
+        (self.held_s, self.spell) = (ticket.at_s, None);
+    }
+
     /// Takes a round trip that lost so many cells, when the pacer is at this `place`. Returns a rate just below the
     /// policer's if that shows one, and whether that is news. A spell that is shorter than `least_s` is an outage.
     pub fn lost(&mut self, ticket: Ticket, cells: u32, least_s: f64, place: u64, now_s: f64) -> Option<(f64, bool)> {
-        self.known.take_if(|known| ticket.rate > 8.0 * known.rate && ticket.place >= known.place);
+        ((ticket.at_s - self.held_s).abs() > LONGEST_GAP_S).then_some(())?;
+        self.known.take_if(|known| known.is_gone(ticket.at_s));
         let met = self.known.map_or(0, |known| known.place);
         let (is_news, level) = (ticket.place >= met, usize::from(self.known.is_some()));
         let earlier = self.spell.filter(|spell| (spell.first.place >= met) == is_news);
@@ -86,7 +94,16 @@ impl Policer {
 
     /// The most that a rate may rise to. Trains pass a policer, so only loss can tell if it is still there.
     pub fn limit(&self, now_s: f64) -> f64 {
-        self.known.map_or(f64::MAX, |it| it.rate.max(1.0) * ((now_s - it.met_s) / it.doubling_s).powi(2).exp2())
+        self.known
+            .filter(|it| !it.is_gone(now_s))
+            .map_or(f64::MAX, |it| it.rate.max(1.0) * ((now_s - it.met_s) / it.doubling_s).powi(2).exp2())
+    }
+}
+
+impl Known {
+    /// Whether she has been free to send at nearly three times its rate, and has not met it.
+    fn is_gone(&self, now_s: f64) -> bool {
+        now_s > self.met_s + 1.25 * self.doubling_s
     }
 }
 

@@ -24,7 +24,7 @@ use super::search::Search;
 const SHARE: f64 = 0.985;
 const UNDERCUT: f64 = 0.03;
 /// A train that shows so many times its own rate calls for another at once.
-const GOOD_RISE: f64 = 1.08;
+const GOOD_RISE: f64 = 1.025;
 /// The rate goes by steps from the first share of the one at which a rise met a queue, to the second.
 const STEPPING: [f64; 2] = [0.9, 1.25];
 /// Over so many cells, or so many seconds if that is longer, some must have gone at this share of the rate.
@@ -89,6 +89,9 @@ impl Rate {
     pub fn answered(&mut self, ticket: &Ticket, passage: &Passage, path: &Path, pacer: &mut Pacer, now_s: f64) {
         self.policer.arrived(ticket, passage.arrived());
         let Some((_, gauge)) = self.gauges.iter_mut().find(|(link, _)| Some(*link) == ticket.link) else { return };
+        if gauge.delay_s(passage) > 2.0 * path.room_s() {
+            self.policer.held(ticket);
+        }
         let carried = gauge.carried(ticket, passage, path);
         let (finding, may_rise) =
             (gauge.look(ticket, passage, path, self.cut), ticket.was_held && !gauge.misses_many());

@@ -8,7 +8,7 @@ const SESSION_BYTES: u64 = 128 << 10;
 /// The most sessions' worth that is on its way.
 const MOST: u64 = 48;
 /// What each item that went in time adds, for each session's worth of it, until company has made items late. Then it adds one.
-const GROWTH: f64 = 5.0;
+const GROWTH: f64 = 3.0;
 /// What each late one takes off. So the room halves if all that it holds are late, and a machine's hiccup costs little.
 const SHRINKING: f64 = 0.5;
 /// Nothing is added while company has made more than one item in so many late, not counting the first.

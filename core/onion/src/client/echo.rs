@@ -81,6 +81,8 @@ pub struct Echo {
     asked: Stamp,
     /// Whether a reply cell has come since.
     follows: bool,
+    /// Whether bulk has been held back while verdicts were awaited.
+    is_hurried: bool,
     stale_cues: u8,
     /// When a question is to leave for the reply cells that have come.
     due: Option<Stamp>,
@@ -118,6 +120,7 @@ impl Echo {
             cueing: None,
             asked: Stamp::default(),
             follows: false,
+            is_hurried: false,
             stale_cues: 0,
             due: None,
             answer_by: None,
@@ -137,6 +140,12 @@ impl Echo {
         if !std::mem::replace(&mut self.deferral, wait).is_zero() && wait.is_zero() && self.answer_by.is_some() {
             (self.due, self.answer_by) = (Some(Stamp::default()), Some(Stamp::default()));
         }
+    }
+
+    /// Takes word that payload is held while a verdict is awaited. If the circuit is near its count, each verdict that
+    /// waited for the next request's cue would hold that request back.
+    pub fn hurry(&mut self) {
+        self.is_hurried |= self.bulk.is_some();
     }
 
     pub fn deferral(&self) -> Duration {
@@ -172,7 +181,7 @@ impl Echo {
         self.due = Some(self.due.map_or(by, |due| due.min(by)));
         if let Some(deferral) = last {
             // An answer would take a cell's place in a download, and the next request's cue will list this arrival too.
-            let download = self.bulk.filter(|it| it.weight > 1 && reply_cells > 1);
+            let download = self.bulk.filter(|it| it.weight > 1 && reply_cells > 1 && !self.is_hurried);
             let by = match download {
                 Some(download) => now + download.every + self.wait,
                 None if deferral.is_zero() => Stamp::default(),

@@ -106,6 +106,7 @@ impl ClientCircuit {
             }
         }
         let (unsent, needed) = (self.unsent_cells(), self.flights.iter().filter_map(Flight::needed_question).min());
+        self.shared.echo.iter_mut().filter(|_| self.shared.payload_held && needed.is_some()).for_each(|it| it.hurry());
         let (echo, rides) = (self.shared.echo.as_mut(), last.is_some());
         let mut question = echo.and_then(|echo| echo.ask(now, &mut self.pacer, unsent, needed, rides));
         let landmark = self.shared.shape.landmarks().next();

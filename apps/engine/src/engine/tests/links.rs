@@ -480,7 +480,8 @@ fn it_recovers_from_an_endpoint_that_has_stalled_again_and_again() {
     for (timing, seed) in TIMINGS.into_iter().flat_map(|timing| (0..3).map(move |seed| (timing, seed))) {
         let mut bulk = after_stalls(Case { timing, seed, ..link(20.0) }, [50, 200, 600][seed as usize]);
         // If no circuit has served for long, her back-off or her pause may outlast this. The pace gets 2 s from its end.
-        if bulk.run(Duration::from_secs(8)).bytes == 0 {
+        bulk.run(Duration::from_secs(7));
+        if bulk.run(Duration::from_secs(1)).bytes == 0 {
             assert!((0..40).any(|_| bulk.run(Duration::from_secs(1)).bytes > 0), "{timing:?}, seed {seed}");
         }
         bulk.run(Duration::from_secs(2));
@@ -600,8 +601,21 @@ fn field() {
 #[test]
 #[should_panic(expected = "goodput >= least_goodput")]
 fn known_issue_frequent_stalls_spoil_at_most_seven_bytes_in_a_hundred() {
-    for seed in 0..20 {
+    for seed in 0..200 {
         Case { seed, ..link(20.0) }.within(|limits| limits.stalls_per_s = 1.0).gives(15, 0.6, 0.07);
+    }
+}
+
+/// Its long pieces make its trains gentle.
+#[test]
+fn under_echo_it_soon_fills_a_link_that_has_widened() {
+    for is_down in [false, true] {
+        let mut bulk = under_way(Case { timing: Timing::Echo, is_down, ..link(8.0) });
+        bulk.case = link(40.0);
+        bulk.sim.bottleneck = Some(Bottleneck::new(bulk.case.limits, 1));
+        bulk.run(Duration::from_secs(4));
+        let (goodput, _) = bulk.measure(2);
+        assert!(goodput > 0.65, "{is_down}: {goodput}");
     }
 }
 
