@@ -98,9 +98,14 @@ impl Path {
     }
 
     /// How far a train may run ahead of the rate. A short one shows nothing through jitter, and pieces can afford a long one.
+    /// Once the rate has stopped rising, one need only show that there is more.
     pub fn lead_s(&self, is_rising: bool) -> f64 {
         let most_s = self.room_s() / 2.0;
-        let lead_s = if is_rising { most_s } else { most_s.min(0.3 * self.room_s() + 2.0 * self.jitter_s) };
+        let lead_s = if is_rising {
+            most_s
+        } else {
+            most_s.min((0.3 * self.room_s()).min(0.12 * self.piece_s()) + 2.0 * self.jitter_s)
+        };
         lead_s.max(3.0 * self.jitter_s * f64::from(self.has_pieces))
     }
 

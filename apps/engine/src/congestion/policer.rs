@@ -101,9 +101,9 @@ impl Policer {
 }
 
 impl Known {
-    /// Whether she has been free to send at nearly three times its rate, and has not met it.
+    /// Whether she has been free to send at eight times its rate, and has not met it.
     fn is_gone(&self, now_s: f64) -> bool {
-        now_s > self.met_s + 1.25 * self.doubling_s
+        now_s > self.met_s + 1.75 * self.doubling_s
     }
 }
 
