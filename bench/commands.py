@@ -15,6 +15,7 @@ import json
 import math
 import os
 import random
+import re
 import shutil
 import statistics
 import subprocess
@@ -32,6 +33,8 @@ STREAMS = 100
 # From Madrid, from Sydney, and from Madrid under `echo`.
 SENDERS = ("never-once", "going-around", "virtual")
 PATIENCE_S = 120
+# An archive that has not changed for so many seconds has all that it is going to.
+SETTLED_LOOKS = 10
 
 
 class Bench:
@@ -211,7 +214,7 @@ class Network:
 
     def start_rest(self, stack: ExitStack) -> None:
         """All but the witnesses and the log, which must be running."""
-        self.start(stack, "directory", "planner", "landmark", "endpoint")
+        self.start(stack, "directory", "planner", "relay", "endpoint")
         for n in range(4):
             options = ("--network", "alibi-network/network.toml", "--place", PLACE, "--rate-mbit", "5000")
             relay = ("relay", "--home", f"relay-{n}", "--listen", f"{self.ip}:{7500 + n}", *options)
@@ -276,15 +279,16 @@ def inbox(bench: Bench) -> None:
         net.add_people()
         bench.run("admin", "add-editor", "hers", "--story", "hers", "--out", "hers")
         fetch = ("desk", "fetch", "--home", "hers", "--out", "fetched")
+        post = ("post", "--home", "ana", "--story", "hers", "--no-input", "--message", "news")
         for more in bench.sizes(10, 150_000 - 10):
             store_items(more)
             count += more
             bench.time(f"desk fetch among {count:,} items, the first", "", *fetch, repeats=1)
             for _ in bench.sizes(1, 2, 3):
-                bench.time(f"post among {count:,} items", "", "post", "--home", "ana", "--story", "hers", "news", repeats=1)
-                bench.time("desk fetch of that", "news", *fetch, repeats=1)
+                bench.time(f"post among {count:,} items", "Proved", *post, repeats=1)
+                bench.time("desk fetch of that", " 1 new", *fetch, repeats=1)
             time.sleep(0 if bench.is_tiny else 5)
-            bench.time("desk fetch with nothing new", "", *fetch, repeats=5)
+            bench.time("desk fetch with nothing new", " 0 new", *fetch, repeats=5)
 
 
 def month(bench: Bench) -> None:
@@ -303,11 +307,14 @@ def month(bench: Bench) -> None:
                 stores = [str(Path(name).resolve()) for name in ("store-a", "store-b")]
                 Path(home, "archive.toml").write_text(f"folders = {stores}\ndisk_gb = 1e-8\nsettle_s = 0\n")
             net.start(logs, "log", LD_PRELOAD=str(Path("date.so").resolve()), DAYS_AHEAD=str(day))
-            await_success("Proved and saved", bench.program, "send", "--home", "ana", "--story", "daily", "news")
+            await_success("Stored as", bench.program, "send", "--home", "ana", "--story", "daily", "news")
             if day < days:
                 net.chatter("streams", max(STREAMS, bench.receipts // days))
-        await_success("in the archive", bench.program, "status")
-        print(f"| In the archive, over {days} days: | | | |")
+        seen: list[str] = []
+        while len(seen) < SETTLED_LOOKS or len(set(seen[-SETTLED_LOOKS:])) > 1:
+            time.sleep(1)
+            seen += re.findall("archive: .*", await_success("archive: ", bench.program, "status"))
+        print(f"| {days} days, with this {seen[-1]} | | | |")
         audits(bench, "daily")
         audits(bench, "streams")
 
