@@ -114,7 +114,8 @@ impl Contacts {
         }
         for relays in [&mut volunteers, &mut landmarks] {
             relays.sort_by_cached_key(|entry| {
-                (entry.capacity < Self::LEAST_CAPACITY, Hash::of_parts(&[&salt.to_le_bytes(), &entry.key.0]))
+                let lot = Hash::of_parts(&[&salt.to_le_bytes(), &entry.key.0]).0.first_chunk().copied();
+                (entry.capacity < Self::LEAST_CAPACITY, lot.map(u64::from_be_bytes))
             });
         }
         let volunteers = Self::of_many_owners(volunteers);
@@ -161,12 +162,17 @@ impl Contacts {
 
     /// Relays that answer challenges stay listed even if they pass no cell, so one owner's must not crowd out the rest.
     fn of_many_owners(mut volunteers: Vec<&Entry>) -> Vec<&Entry> {
-        let (mut by_operator, mut by_address) = (HashMap::new(), HashMap::new());
+        let (mut by_operator, mut by_address, mut kept) = (HashMap::new(), HashMap::new(), 0);
         let is_spare = |entry: &mut &Entry| {
+            // It would not be named anyway.
+            if kept >= Self::VOLUNTEERS && entry.as_entry(true).is_none_or(|second| second == entry.peer()) {
+                return false;
+            }
             let ip = entry.address.ip();
             let counts = [by_operator.entry(entry.operator).or_insert(0), by_address.entry(ip).or_insert(0)];
             let is_spare = *counts[0] >= Self::OF_ONE_OWNER || *counts[1] >= Self::OF_ONE_OWNER && !ip.is_loopback();
             counts.into_iter().for_each(|count| *count += usize::from(!is_spare));
+            kept += usize::from(!is_spare);
             is_spare
         };
         let spare: Vec<&Entry> = volunteers.extract_if(.., is_spare).collect();

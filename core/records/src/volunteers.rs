@@ -34,13 +34,23 @@ pub struct Inclusion {
 impl Volunteers {
     /// `entries` are all of the head's snapshot.
     pub fn new<'a>(head: SignedHead, entries: impl Iterator<Item = &'a Entry>) -> Self {
-        let mut entries: Vec<Entry> = entries.filter(|entry| !entry.is_anchor()).cloned().collect();
-        entries.sort_by_key(|entry| entry.key);
+        Self::after(None, head, entries.cloned().collect())
+    }
+
+    /// The same, but it hashes only the entries that an `earlier` tree lacks.
+    pub fn after(earlier: Option<&Self>, head: SignedHead, mut entries: Vec<Entry>) -> Self {
+        entries.retain(|entry| !entry.is_anchor());
+        entries.sort_unstable_by_key(|entry| entry.key);
+        let mut known = earlier.into_iter().flat_map(|tree| tree.entries.iter().zip(&tree.levels[0])).peekable();
+        let leaf = |entry: &Entry| {
+            while known.next_if(|(old, _)| old.key < entry.key).is_some() {}
+            known.next_if(|(old, _)| *old == entry).map_or_else(|| entry.leaf(), |(_, leaf)| *leaf)
+        };
         let parents = |level: &Vec<Hash>| {
             let parent = |[left, right]: &[Hash; 2]| merkle::node_hash(left, right);
             (level.len() > 1).then(|| level.as_chunks().0.iter().map(parent).collect())
         };
-        let levels = std::iter::successors(Some(entries.iter().map(Entry::leaf).collect()), parents).collect();
+        let levels = std::iter::successors(Some(entries.iter().map(leaf).collect()), parents).collect();
         Self { head, entries, levels }
     }
 
@@ -91,6 +101,22 @@ mod tests {
         let (key, kind) = (PublicKey([number; 32]), Kind::Volunteer { claimed: "1,2".parse().unwrap(), ipv6: None });
         let address = ([10, 0, 0, number], 1).into();
         Entry { key, address, circuit_key: CircuitKey([0; 32]), operator: key, capacity: 1, kind }
+    }
+
+    #[test]
+    fn a_tree_is_the_same_whatever_came_before_it() {
+        let head = Head {
+            number: 1,
+            previous: Hash::ZERO,
+            anchors_root: Hash::ZERO,
+            anchor_count: 0,
+            relays_root: Hash::ZERO,
+        };
+        let head = head.sign(&Identity::from_seed([1; 32]));
+        let earlier = Volunteers::new(head, [1, 2, 4, 5, 9].map(volunteer).iter());
+        let entries = [volunteer(0), Entry { capacity: 2, ..volunteer(2) }, volunteer(3), volunteer(5), volunteer(7)];
+        let tree = Volunteers::after(Some(&earlier), head, entries.to_vec());
+        assert_eq!(tree.levels, Volunteers::new(head, entries.iter()).levels);
     }
 
     #[test]

@@ -116,7 +116,7 @@ impl Backend {
             let view = directory.view();
             let (head, entries): (_, Vec<_>) = (view.head, view.entries.values().cloned().collect());
             drop(view);
-            *summary = Arc::new(Summary::new(head, entries.iter(), rand::random(), clock::now()));
+            *summary = Arc::new(summary.next(head, entries, rand::random(), clock::now()));
             summary.clone()
         };
         tokio::task::spawn_blocking(make).await.ok()

@@ -29,19 +29,14 @@ pub struct Summary {
 }
 
 impl Summary {
-    /// `entries` are all of the head's snapshot. `salt` picks the contacts.
-    pub fn new<'a>(
-        head: Option<SignedHead>,
-        entries: impl ExactSizeIterator<Item = &'a Entry> + Clone,
-        salt: u64,
-        now: Stamp,
-    ) -> Self {
+    /// The one that follows this. `entries` are all of the head's snapshot, and `salt` picks the contacts.
+    pub fn next(&self, head: Option<SignedHead>, entries: Vec<Entry>, salt: u64, now: Stamp) -> Self {
         Self {
             head,
             kept_until: now + KEPT_PER_RELAY * entries.len() as u32,
             same_key_at: 0.into(),
-            volunteers: head.map(|head| Volunteers::new(head, entries.clone())),
-            contacts: Contacts::sample(entries, salt),
+            contacts: Contacts::sample(entries.iter(), salt),
+            volunteers: head.map(|head| Volunteers::after(self.volunteers.as_ref(), head, entries)),
         }
     }
 
@@ -106,6 +101,10 @@ mod tests {
         Entry { key, address, circuit_key: CircuitKey([run; 32]), operator: key, capacity: 1, kind }
     }
 
+    fn summary_of(view: &View, now: Stamp) -> Summary {
+        Summary::default().next(view.head, view.entries.values().cloned().collect(), 0, now)
+    }
+
     fn publish(view: &mut View, listed: Vec<Entry>, dropped: Vec<PublicKey>) {
         let (number, anchors_root) = (view.number() + 1, alibi_records::merkle::root(&[]));
         let head = Head { number, previous: Hash::ZERO, anchors_root, anchor_count: 0, relays_root: Hash::ZERO };
@@ -117,7 +116,7 @@ mod tests {
         let (mut view, start) = (View::default(), Stamp::default());
         publish(&mut view, (0..200).map(|number| volunteer(number, 0)).collect(), Vec::new());
         assert!(Summary::default().is_outdated(&view, None, start));
-        let (summary, later) = (Summary::new(view.head, view.entries.values(), 0, start), start + 200 * KEPT_PER_RELAY);
+        let (summary, later) = (summary_of(&view, start), start + 200 * KEPT_PER_RELAY);
         assert!(!summary.is_outdated(&view, None, later));
 
         let is_contact = |number: &u8| summary.contacts.volunteers.iter().any(|(relay, _)| relay.key.0[0] == *number);
@@ -137,7 +136,7 @@ mod tests {
         let ([operator, key], now) = ([2, 3].map(|it| Identity::from_seed([it; 32])), Stamp::default());
         let mut view = View::default();
         publish(&mut view, vec![volunteer(1, 0)], Vec::new());
-        let summary = Summary::new(view.head, view.entries.values(), 0, now);
+        let summary = summary_of(&view, now);
         let keys = NewKeys { directory: key.public(), log: key.public(), last_day: Default::default() };
         view.apply(&Event::enrolling(vec![Member::successor(&operator, key.public(), keys)]));
         publish(&mut view, Vec::new(), Vec::new());
@@ -159,7 +158,7 @@ mod tests {
         };
         let (mut view, entries, anyone) = (View::default(), Vec::from_iter((0..20_000).map(entry)), PublicKey([0; 32]));
         publish(&mut view, Vec::new(), Vec::new());
-        let sent = Summary::new(view.head, entries.iter(), 0, Stamp::default()).contacts(&anyone, &anyone, true);
+        let sent = Summary::default().next(view.head, entries, 0, Stamp::default()).contacts(&anyone, &anyone, true);
         assert!((MAX_CONTROL_BYTES - 1_000..=MAX_CONTROL_BYTES).contains(&codec::encode(&sent.unwrap()).len()));
     }
 }

@@ -163,7 +163,7 @@ impl Endpoint {
         let view = &self.survey.follower.view;
         if self.summary.is_outdated(view, answer, now) {
             network.count(self.id, "relays hashed", view.entries.len());
-            self.summary = Summary::new(view.head, view.entries.values(), random.random(), now);
+            self.summary = self.summary.next(view.head, view.entries.values().cloned().collect(), random.random(), now);
         }
         &self.summary
     }

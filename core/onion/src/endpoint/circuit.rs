@@ -1,11 +1,12 @@
 //! One circuit at an endpoint. It answers and never asks: nothing leaves twice unless the client says so.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use alibi_base::Stamp;
 
 use super::job::Job;
+use super::jobs::Jobs;
 use super::notices::Notices;
 use super::{Event, Handle};
 use crate::channel::{Channel, Seed};
@@ -59,7 +60,7 @@ pub struct Circuit {
     floor: Trip,
     /// No more payload passes for the round trips below this.
     stopped_below: Trip,
-    jobs: BTreeMap<Trip, Job>,
+    jobs: Jobs,
     job_bytes: usize,
     notices: Notices,
     questions: Questions,
@@ -96,7 +97,7 @@ impl Circuit {
             heard: now,
             floor: 0,
             stopped_below: 0,
-            jobs: BTreeMap::new(),
+            jobs: Jobs::default(),
             job_bytes: 0,
             notices: Notices::default(),
             questions: Questions::default(),
@@ -124,7 +125,7 @@ impl Circuit {
 
     /// When there is more to do, given that `transmit` has just run.
     pub fn deadline(&self) -> Stamp {
-        let paced = self.jobs.values().any(Job::has_unsent).then(|| self.pacer.ready_at());
+        let paced = self.jobs.any_unsent().then(|| self.pacer.ready_at());
         let control = self.outbound.deadline().filter(|_| self.building.as_ref().is_none_or(|it| it.early.owes_cell()));
         paced.into_iter().chain(control).fold(self.expires(), Stamp::min)
     }
@@ -188,9 +189,9 @@ impl Circuit {
             Frame::Query { trip } if trip >= self.floor => {
                 self.was_queried = true;
                 let unknown = Frame::Status { trip, received: Chunks::default(), replied: false };
-                self.notices.push(self.jobs.get(&trip).map_or(unknown, |job| job.status(trip)));
+                self.notices.push(self.jobs.get(trip).map_or(unknown, |job| job.status(trip)));
             }
-            Frame::Resend { trip, wanted } => self.jobs.get_mut(&trip)?.resend(wanted),
+            Frame::Resend { trip, wanted } => self.jobs.get(trip)?.resend(wanted),
             Frame::Question(question) => {
                 self.questions.note(now, question);
                 self.owes_answer |= question.wants_answer;
@@ -206,20 +207,18 @@ impl Circuit {
 
     fn stop_below(&mut self, trip: Trip) {
         self.stopped_below = self.stopped_below.max(trip);
-        self.jobs.range_mut(..trip).map(|(_, job)| job).filter(|job| !job.is_probe).for_each(Job::stop);
+        self.jobs.iter_mut().filter(|(its, job)| *its < trip && !job.is_probe).for_each(|(_, job)| job.stop());
     }
 
     fn raise_floor(&mut self, floor: Trip) {
         self.floor = self.floor.max(floor);
-        while let Some(done) = self.jobs.first_entry().filter(|first| *first.key() < self.floor) {
-            self.job_bytes -= done.remove().buffered_bytes();
-        }
+        self.job_bytes -= self.jobs.forget_below(self.floor);
     }
 
     /// Makes sure of a job. One below the floor may have run and been forgotten, so it never starts.
     fn start(&mut self, trip: Trip, is_probe: bool, tag: u64) -> Option<()> {
         trip.checked_sub(self.floor).filter(|ahead| *ahead < WINDOW)?;
-        let job = self.jobs.entry(trip).or_insert_with(|| {
+        let job = self.jobs.get_or_insert(trip, || {
             let job = Job::new(is_probe, tag, self.mode.shape);
             self.job_bytes += job.buffered_bytes();
             job
@@ -228,7 +227,7 @@ impl Circuit {
     }
 
     fn change<R>(&mut self, trip: Trip, step: impl FnOnce(&mut Job) -> R) -> Option<R> {
-        let job = self.jobs.get_mut(&trip)?;
+        let job = self.jobs.get(trip)?;
         self.job_bytes -= job.buffered_bytes();
         let result = step(job);
         self.job_bytes += job.buffered_bytes();
@@ -260,7 +259,7 @@ impl Circuit {
             return;
         }
         let mut answer = std::mem::take(&mut self.owes_answer).then(|| Frame::Answer(self.questions.answer(now)));
-        for (&trip, job) in &mut self.jobs {
+        for (trip, job) in self.jobs.iter_mut() {
             while job.has_unsent() && (job.is_probe || self.pacer.take(now)) {
                 let (mut draft, holds) = (Draft::new(shape, &left), job.holds(now, trip));
                 let Some((frame, tag)) = job.next_cell(now, trip) else { break };

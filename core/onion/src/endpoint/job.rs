@@ -1,6 +1,7 @@
 //! One round trip or probe, from the endpoint's side.
 
 use alibi_base::Stamp;
+use tinyvec::TinyVec;
 
 use crate::client::Trip;
 use crate::frame::{Frame, Held, MOST_HOLDS};
@@ -16,7 +17,7 @@ pub struct Job {
     tag: u64,
     request: Assembly,
     /// When each request cell first came, and its stamps.
-    arrived: Vec<(Stamp, Stamps)>,
+    arrived: TinyVec<[(Stamp, Stamps); 1]>,
     reply: Option<Vec<u8>>,
     unsent: Chunks,
     holds_sent: bool,
@@ -29,7 +30,7 @@ impl Job {
             is_probe,
             tag,
             request: Assembly::default(),
-            arrived: Vec::new(),
+            arrived: TinyVec::new(),
             reply: None,
             unsent: Chunks::default(),
             holds_sent: false,

@@ -2,9 +2,11 @@
 
 mod circuit;
 mod job;
+mod jobs;
 mod notices;
+mod timers;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -14,6 +16,7 @@ use foldhash::HashMap;
 use rand::CryptoRng;
 
 use self::circuit::{Arrival, Circuit, Mode};
+use self::timers::Timers;
 use crate::client::{Cause, Trip};
 use crate::create::{Create, EndpointOrders, Gate, Welcome};
 use crate::crowd::Crowd;
@@ -113,7 +116,7 @@ pub struct Endpoint<T> {
     next_handle: u64,
     buffered_bytes: usize,
     /// One for each circuit. A distant one may be early, so that a busy circuit seldom has to move its timer.
-    timers: BTreeSet<(Stamp, Handle)>,
+    timers: Timers,
     /// The circuits that may have something to send.
     touched: Vec<Handle>,
     /// Datagrams that no circuit will be there to send. Each answers one that came.
@@ -154,7 +157,7 @@ impl<T> Endpoint<T> {
             handles: HashMap::default(),
             next_handle: 0,
             buffered_bytes: 0,
-            timers: BTreeSet::new(),
+            timers: Timers::default(),
             touched: Vec::new(),
             loose: Loose::default(),
             overtakers: Overtakers::default(),
@@ -259,7 +262,7 @@ impl<T> Endpoint<T> {
         let (handle, timer) = (Handle(self.next_handle), circuit.expires());
         self.entries.insert(handle, Box::new(Entry { id: create.id, circuit, data: data?, timer, touched: false }));
         self.handles.insert(create.id, handle);
-        self.timers.insert((timer, handle));
+        self.timers.insert(timer, handle);
         self.next_handle += 1;
         while let Some(mut cell) = self.overtakers.take(create.id) {
             self.cell(now, handle, Kind::Early, &mut cell, 0);
@@ -341,7 +344,7 @@ impl<T> Endpoint<T> {
             out(Outgoing::untagged(to, &bytes, purpose));
         }
         let mut due = std::mem::take(&mut self.touched);
-        due.extend(self.timers.iter().take_while(|(timer, _)| *timer <= now).map(|(_, handle)| *handle));
+        due.extend(self.timers.due(now));
         for handle in due.drain(..) {
             self.serve(now, handle, out);
         }
@@ -351,7 +354,7 @@ impl<T> Endpoint<T> {
     /// When to call `transmit` again.
     pub fn deadline(&self) -> Option<Stamp> {
         let at_once = !(self.touched.is_empty() && self.loose.0.is_empty());
-        if at_once { Some(Stamp::default()) } else { self.timers.first().map(|(timer, _)| *timer) }
+        if at_once { Some(Stamp::default()) } else { self.timers.soonest() }
     }
 
     fn serve(&mut self, now: Stamp, handle: Handle, out: &mut impl FnMut(Outgoing<'_>)) {
@@ -369,8 +372,8 @@ impl<T> Endpoint<T> {
         entry.touched = false;
         let deadline = if is_held { now + HELD_LOOK } else { entry.circuit.deadline() };
         if deadline < entry.timer || deadline > entry.timer && entry.timer <= now + NEAR {
-            self.timers.remove(&(std::mem::replace(&mut entry.timer, deadline), handle));
-            self.timers.insert((deadline, handle));
+            self.timers.remove(std::mem::replace(&mut entry.timer, deadline), handle);
+            self.timers.insert(deadline, handle);
         }
     }
 
@@ -396,7 +399,7 @@ impl<T> Endpoint<T> {
     fn remove(&mut self, handle: Handle) -> Option<Circuit> {
         let Entry { id, circuit, data, timer, .. } = *self.entries.remove(&handle)?;
         self.handles.remove(&id);
-        self.timers.remove(&(timer, handle));
+        self.timers.remove(timer, handle);
         self.buffered_bytes -= circuit.buffered_bytes();
         self.events.push_back(Event::Closed { circuit: handle, data });
         Some(circuit)
