@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,10 +14,12 @@ use parking_lot::Mutex;
 
 use super::Member;
 use super::stock::Standing;
-use crate::item::Name;
+use crate::item::{FILES, Name};
 
 /// Two changes that lie closer together may give a folder the same time.
-const GRAIN: Duration = Duration::from_millis(2100);
+const COARSE_GRAIN: Duration = Duration::from_millis(2100);
+/// The same where times have microseconds, and so move on with each tick of the system's clock.
+const FINE_GRAIN: Duration = Duration::from_millis(40);
 
 /// Every file met so far. A file's record never changes, so each is read only once.
 pub type Known = Mutex<HashMap<Name, Option<Arc<Parcel>>>>;
@@ -38,6 +42,7 @@ pub struct Lister(Mutex<Option<Last>>);
 struct Last {
     listing: Arc<Listing>,
     begun: Instant,
+    took: Duration,
     /// The store's version before it was listed, and when that was first seen.
     version: Option<(Hash, Instant)>,
 }
@@ -70,16 +75,27 @@ impl Lister {
         if let Some(last) = last.as_ref().filter(|last| last.begun > asked) {
             return Ok(last.listing.clone());
         }
-        let (begun, version) = (Instant::now(), member.version_of_files());
+        let (version, grain) =
+            (member.version_of_files(), if has_fine_times(member) { FINE_GRAIN } else { COARSE_GRAIN });
         let same = last.as_ref().and_then(|last| Some((last, last.version.filter(|it| Some(it.0) == version)?.1)));
-        if let Some((last, _)) = same.filter(|(last, seen)| last.begun > *seen + GRAIN) {
+        if let Some((last, _)) = same.filter(|(last, seen)| last.begun > *seen + grain) {
             return Ok(last.listing.clone());
         }
         let seen = same.map_or_else(Instant::now, |(_, seen)| seen);
+        // Or else the next asker would have to list it again.
+        if version.is_some() && last.as_ref().is_some_and(|last| last.took > grain) {
+            std::thread::sleep(grain.saturating_sub(seen.elapsed()));
+        }
+        let begun = Instant::now();
         let (listing, is_whole) = read(member, known, last.as_ref().map_or(&[], |last| &last.listing.parcels))?;
         let version = version.filter(|_| is_whole && listing.standing == Standing::Marked).map(|it| (it, seen));
-        Ok(last.insert(Last { listing: listing.into(), begun, version }).listing.clone())
+        Ok(last.insert(Last { listing: listing.into(), begun, took: begun.elapsed(), version }).listing.clone())
     }
+}
+
+fn has_fine_times(member: &Member) -> bool {
+    let is_fine = |folder: &Path| folder.join(FILES).metadata().is_ok_and(|it| it.ctime_nsec() % 1_000_000 != 0);
+    member.medium.folder().is_some_and(is_fine)
 }
 
 /// A record that the store cannot give only leaves its copy out. Also returns whether it gave all.

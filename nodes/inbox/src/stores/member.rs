@@ -310,5 +310,6 @@ impl Member {
 
 pub fn verify(medium: &dyn Medium, name: &Name, manifest: &Manifest) -> io::Result<()> {
     let copy = Verified::new(medium.open(&name.path(manifest))?, manifest);
-    io::copy(&mut BufReader::with_capacity(BUFFER_BYTES, copy), &mut io::sink()).map(drop)
+    let room = manifest.size.saturating_add(1).min(BUFFER_BYTES as u64) as usize;
+    io::copy(&mut BufReader::with_capacity(room, copy), &mut io::sink()).map(drop)
 }
