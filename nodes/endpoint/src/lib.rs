@@ -5,7 +5,6 @@
 
 mod ailments;
 mod backend;
-mod cadence;
 mod caller;
 mod checkup;
 mod config;

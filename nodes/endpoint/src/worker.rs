@@ -133,11 +133,11 @@ pub fn run(
             lane.bell().reset();
             now = if lane.take_over(&mut inbox) { worker.receive(&mut inbox) } else { now };
         }
-        worker.read_services(now, &ready[2..]);
+        worker.read_services(&ready[2..]);
         worker.act(now, ready[1]);
         let is_tick = now >= worker.next_tick;
         worker.tick_leeway = if is_tick { worker.tick(lane, now) } else { worker.tick_leeway.min(TICK) };
-        worker.write_services(now);
+        worker.write_services();
         worker.transmit(socket);
         is_tick.then(|| worker.publish_metrics(thread, now));
         worker.set_up_one(now, is_behind);
@@ -157,10 +157,9 @@ fn replier(circuits: &mut Reception) -> impl FnMut(Asker, Result<&[u8], Failure>
 }
 
 impl Worker {
-    /// Notes which are `ready`: the socket, the bell, and each framed service that it waits for.
+    /// Notes which are `ready`: the socket, the bell, and each framed service that is connected.
     fn wait(&mut self, lane: &Lane, turn_began: Stamp, ready: &mut Vec<bool>) -> io::Result<()> {
         let timers = self.circuits.deadline().into_iter().chain(self.porch.deadline());
-        let timers = timers.chain(self.framed.iter().filter_map(|(_, framed)| framed.deadline()));
         let due = timers.fold(self.next_tick + self.tick_leeway, Stamp::min);
         let is_idle = !std::mem::take(&mut self.has_set_up) && due > turn_began;
         let timeout = Timespec::try_from(if is_idle { clock::until(due) } else { Duration::ZERO }).ok();
@@ -231,16 +230,15 @@ impl Worker {
         visitor.packets().for_each(|packet| _ = self.circuits.receive(now, packet, &self.backend.directory));
     }
 
-    fn read_services(&mut self, now: Stamp, ready: &[bool]) {
-        let (answer, mut ready) = (&mut replier(&mut self.circuits), ready.iter());
-        for (_, framed) in &mut self.framed {
-            framed.read(now, framed.interest().is_some() && ready.next() == Some(&true), answer);
-        }
+    fn read_services(&mut self, ready: &[bool]) {
+        let answer = &mut replier(&mut self.circuits);
+        let connected = self.framed.iter_mut().map(|(_, framed)| framed).filter(|framed| framed.interest().is_some());
+        connected.zip(ready).filter(|(_, ready)| **ready).for_each(|(framed, _)| framed.read(answer));
     }
 
-    fn write_services(&mut self, now: Stamp) {
+    fn write_services(&mut self) {
         let (cx, answer) = (&mut Context::from_waker(&self.errands.waker), &mut replier(&mut self.circuits));
-        self.framed.iter_mut().for_each(|(_, framed)| framed.write(now, cx, answer));
+        self.framed.iter_mut().for_each(|(_, framed)| framed.write(cx, answer));
     }
 
     fn start_errands(&mut self, now: Stamp) {
@@ -329,7 +327,7 @@ impl Worker {
         if let Request::Message { service, body } = &request
             && let Some((_, framed)) = self.framed.iter_mut().find(|(name, _)| name == service)
         {
-            let taken = framed.call(asker, circuit, body, now);
+            let taken = framed.call(asker, body, now);
             return taken.unwrap_or_else(|asker| self.circuits.reply(asker, &Reply::Failed(Failure::Busy)));
         }
         if request == Request::Bureaus {
