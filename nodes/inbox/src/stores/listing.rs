@@ -83,7 +83,7 @@ impl Lister {
         }
         let seen = same.map_or_else(Instant::now, |(_, seen)| seen);
         // Or else the next asker would have to list it again.
-        if version.is_some() && last.as_ref().is_some_and(|last| last.took > grain) {
+        if grain == FINE_GRAIN && last.as_ref().is_some_and(|last| last.took > grain) {
             std::thread::sleep(grain.saturating_sub(seen.elapsed()));
         }
         let begun = Instant::now();
