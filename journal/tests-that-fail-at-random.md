@@ -115,3 +115,9 @@ This gives up the last real-process test that repeated no message. A rare latene
 
 `nodes_serve_though_none_of_their_lines_can_be_written` failed once on a busy machine: `status` passed, and `invite` then found no endpoint in service. The restarted nodes write no log there, so the cause comes from reading.
 An anchor that registers a new run leaves the snapshot until its first dispatch names its boot, and `status` can pass on the old run's entry just before. The test now also waits until both new runs are listed.
+
+## A date that only half of the machine had
+
+A test that posts from a machine 400 days ahead hung on a starved host. The endpoint and the inbox were idle, and the client only probed.
+The preloaded clock moved the wall clock, but not the kernel's stamps on packets. So each packet seemed to have waited since the process began, which no real machine does. The library now also turns those stamps off.
+Side by side among 16 busy loops on four cores, 3 of 11 runs hung before, and none of 45 after. Which of the client's timers those false arrivals misled was not traced.
