@@ -17,6 +17,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [A host that stops all of a client's clocks](stopped-clocks.md)
 - [A reporter who moves unseen](moving-reporters.md)
 - [A key for each piece](a-key-for-each-piece.md)
+- [Waivers](waivers.md)
 
 ## Anchors and their places
 
@@ -35,6 +36,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Reading on an old roster](stale-rosters.md)
 - [Credentials in place of the roster](credentials.md)
 - [The directory on witnesses](directory-on-witnesses.md)
+- [Following the directory's key](following-the-directorys-key.md)
 
 ## Replicas, witnesses and restores
 
@@ -107,6 +109,8 @@ An entry describes the code as it was then, and later entries replace some earli
 - [An item outlives its editor's machine](two-keys.md)
 - [Input and files, with no guessing](no-guessing.md)
 - [Pages that act once](pages-that-act-once.md)
+- [A desk for 200 items a day](a-desk-for-a-busy-day.md)
+- [A reporter's record, and consent on her page](a-reporters-record.md)
 
 ## Planning, and the share that proves
 
@@ -120,6 +124,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [The planner picks the bureau](the-planner-picks.md)
 - [Before and after a refusal](before-and-after-a-refusal.md)
 - [Herding](herding.md)
+- [Where the rest of `provable_staged` goes](the-share-that-is-left.md)
 
 ## The client and its circuits
 
@@ -136,6 +141,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Refusals that said more than was known](causes-that-say-too-much.md)
 - [A client that outlasts its network](outlasting-her-network.md)
 - [The client's listed failures, judged](clients-limits-judged.md)
+- [A program for Windows and macOS](other-systems.md)
 
 ## Links and the wire
 
@@ -150,6 +156,9 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Hosts behind NAT, and reporters with only IPv6](deployment.md)
 - [Send only to an address that the directory has reached](only-listed-addresses.md)
 - [A wire that later releases can extend](extensible-wire.md)
+- [A pace by evidence](a-pace-by-evidence.md)
+- [Networks that pass only port 443](only-port-443.md)
+- [A web exit](web-exit.md)
 
 ## Failures and overload
 
@@ -193,6 +202,9 @@ An entry describes the code as it was then, and later entries replace some earli
 - [What earlier versions measured](earlier-figures.md)
 - [What 0.4.0 measured](figures-of-stages.md)
 - [What the mends after 0.7.0 cost](the-cost-of-the-mends.md)
+- [What the cooperative spends on a round trip](a-cheaper-cooperative.md)
+- [Fetching ahead makes neither a relay nor the Earth cheaper](fetching-ahead.md)
+- [What a client's round trip costs](the-clients-cost.md)
 
 ## Running a network
 
@@ -203,6 +215,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Installing and upgrading by the manual](upgrading-by-the-manual.md)
 - [One checksummed file format, and where migrations live](file-format.md)
 - [Replacing the operator's key](the-operators-key.md)
+- [Relays at home](relays-at-home.md)
 
 ## The lab
 
