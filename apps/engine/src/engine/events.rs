@@ -77,7 +77,11 @@ impl Core {
                     self.call_answered(id, turn);
                 }
                 self.bureau_was_silent &= !self.is_her_bureau(endpoint);
-                if !self.renewal.leaseless.is_empty() && !self.renewal.gives_none(endpoint) {
+                // Several may open to one instance. A request for each would pass for repeats that it had not answered.
+                if !self.renewal.leaseless.is_empty()
+                    && !self.renewal.gives_none(endpoint)
+                    && self.control() == Some(id)
+                {
                     self.renewal.ask_again();
                 }
             }

@@ -140,7 +140,8 @@ fn no_number_of_volunteers_can_lead_a_newcomer_to_a_host_that_was_gone_before_he
 
 #[test]
 fn a_revoked_instance_that_still_answers_does_not_keep_her_from_the_new_one() {
-    for seed in 0..12 {
+    // In a few worlds, such as the last two, several of her calls open at the same moment.
+    for seed in (0..12).chain([399, 837]) {
         let (has_sent, restarts, by_tcp) = (seed % 3 > 0, seed % 3 > 1, seed % 2 > 0);
         let mut sim = Sim::new(seed, |_| {});
         if by_tcp {
