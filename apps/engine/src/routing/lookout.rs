@@ -162,11 +162,17 @@ impl Lookout {
 
     /// Takes the times of a probe or a round trip, what it had to spare, and what the circuit usually has.
     pub fn timed(&mut self, times: StageTimes, slack_us: i32, slack: Slack, now: Stamp) {
-        lower(self.usual.get_or_insert(times), &times);
+        let usual = self.usual.get_or_insert(times);
+        lower(usual, &times);
         if !self.spell.as_ref().map_or(slack, |spell| spell.slack).is_surprise(slack_us) {
             self.spell = None;
             return;
         }
+        // One that is late only in another stage than the rest has met a stall, and their delay is over.
+        self.spell.take_if(|spell| {
+            let rise_us = |stage: usize| spell.least[stage].min(times[stage]).saturating_sub(usual[stage]);
+            spell.looks > 1 && ((0..times.len()).map(rise_us).sum::<u32>() as f32) < spell.slack.reach_us()
+        });
         let begin = || Spell {
             slack,
             least: times,
@@ -280,6 +286,20 @@ mod tests {
         assert!(cleared(1, 0, &[(10, 1, 3_000)]) && cleared(1, 2_000, &[(10, 1, 1_000)]));
         assert!(!cleared(1, 0, &[(9, 1, 0)]) && !cleared(1, 0, &[(10, 1, 3_001)]));
         assert!(!cleared(1, 2_000, &[(10, 1, 1_001)]));
+    }
+
+    #[test]
+    fn a_stall_in_another_stage_does_not_complete_a_shift() {
+        for (last_us, stage) in [([26_000, 90_000], Some(1)), ([90_000, 10_000], None)] {
+            let (mut lookout, mut now) = (Lookout::default(), Stamp::default());
+            lookout.sent(0);
+            lookout.timed(StageTimes::new(&[26_000, 10_000]), 20_000, Slack::default(), now);
+            for times_us in [[26_100, 90_000]; LOOKS as usize - 1].into_iter().chain([last_us]) {
+                now = now + GAP;
+                lookout.timed(StageTimes::new(&times_us), -40_000, Slack::default(), now);
+            }
+            assert_eq!(lookout.take_shift(1).map(|shift| shift.stage), stage);
+        }
     }
 
     #[test]
