@@ -103,8 +103,14 @@ These are four reporter-hours on the mobile link, on seed 100. The alerts are no
 
 The rules without those two limits were in the prover. They would hold a circuit with three losses to one message for each RTT, however long its batch or slow its service. No proof rests on this, so the kept rule is the engine's.
 Streams do not wait. On Wi-Fi the same hours went from 7 alerts to none, and the hold from 24 to 26 ms.
+On seeds 200 to 209, which were run once, a desk would have raised 6 alerts in 40 reporter-hours on the mobile link, all for the busy reporters, and none on Wi-Fi.
 
 ## An outage that names no stage
 
 Under `echo` a probe needs a cue first, so a delay of 300 ms put its answer off by 600 ms, and more while she gave up on cue after cue. The circuit was taken for dead after 800 ms, although its endpoint's late cues kept coming.
 Those now keep it for up to 6 s. Of eight slow senders under a delay of 300 ms, four had named no stage, and now all do. At 600 ms it went from four to none in that world, but one fails in the test's. At 1,500 ms the circuit is dead before any cue comes.
+
+## A shift that a stall completed
+
+One of 300 mobile worlds, after other changes had moved its draws, gave a shift of 2 ms in the first stage for a diversion at the bureau. Its last look had come after the diversion's end, and was probably late by a stall of her own link.
+A spell now begins afresh once its stages' least times together are within jitter of the usual.
