@@ -777,3 +777,49 @@ Of 19 on proofs, answers, outages, delays and regressions, 18 passed. Both of th
 | The test of the reserve for probes went with the reserve | Looser: the budget has no unit test of its size or its rate. |
 
 Not checked: full scale, a release build, power loss, `routes.py`, the `churn` and `rewind` worlds, and the scripts of the promise check that are not named above.
+
+## The check of crowds, waivers, the new pace and the directory's key
+
+It ran on a development build of `284c2db4`, on six cores of a machine whose load was 60 to 160. **It found no false proof and no loss, and one wrong answer.**
+The scripts of the rows marked † are not in this repository. In the lab they add to a built-in world: twelve times the load, congested relays, a freeze, slow last miles, more countries, and
+kills, pauses, cuts, wipes and rollbacks of replicas, instances and clients.
+
+| Run | Seeds | Size |
+|---|---|---|
+| † Every command, over five sites | 8151 | 172 faults, 838 commands, 7,952 receipts. All 88 rules held. |
+| † Waivers, four changes of keys and four hand-overs, under those faults | 8161 | 127 faults, 295 commands, 3,466 receipts. All 19 rules held. |
+| † The lab, with the judge and `lab_run.py`: `hostile` in a crowd, with uploads and with waivers; `flicker`, `stages`, `surge-3x`, `clients`, `peak-double` | 8101 to 8108 | 108,462 sent; 1,576 detoured, none Proved |
+| † Crowds, uploads and waivers in the simulator | 8201 to 8203 | 137,312 sent; 1,967 detoured, none Proved; 285 rests |
+| The black box with restores, and with three instances | 8121, 8126 | 1,173 sends Proved and saved |
+| `stored.py`, `keeping.py`, `two_keys.py`, `streams.py` | 8122 to 8125 | Called stored 116 times; 2,047 receipts pruned; 119 items; 5,666 connections whole and 10 reset |
+
+The cores were starved, so the lab's crowds were real overloads: in the first, 99% of offers were refused. These runs say nothing of rates.
+
+### What it found
+
+| Finding | Cause |
+|---|---|
+| A megabyte of a file left with all of her policy waived. Sent again without `--anyway`, it exited 0 with "All of its content went by Proved round trips". Only the story's audit failed. | Without consent the upload's record was passed over, so it got a new tag with no past. |
+| On a link that had turned slow, by 300 ms, `send` and `send-file` with `--anyway` gave up after 10 s, four times in four. Three advised `--anyway`. | Not traced here |
+
+The random run had a rule for the first, and never met the case. Reading the code suggested it, and a script of twelve lines showed it. The second came from that script's first set-up, whose link was too slow.
+
+### Changed tests
+
+Most were as strict or stricter. These were not, on `284c2db4`.
+
+| Test | Change |
+|---|---|
+| Random loss spoils little | The limit held for each of eight runs, and then for two means. |
+| Bulk recovers from an endpoint's stalls | 10 s became up to 32 s in two cases of six, and soon after up to 48 s in all. |
+| In an overload a message leaves or is refused within 25 ms | Deleted. Only the door's unit test was left. |
+| The known issue of small shifts on a link with jitter | Deleted, with no passing test in its place |
+
+### The judge's rules for rests and waivers
+
+Both were read against their designs. Neither reports a breach that is none, and `lab_run.py` shares these gaps.
+
+- A rest's probes need only be half as many as the smallest spoiled piece had cells. The manual says as many as the largest had.
+- The last rest is counted from those that the client announces. One that probed and announced none would never be stopped.
+- Pieces in doubt, the stop to the endpoint and TCP's reset are left to the engine's tests.
+- The exception for waivers is as narrow as P6's. But nothing asks whether a waiver was needed, so a client that waived everything would keep every promise.
