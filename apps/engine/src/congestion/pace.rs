@@ -37,8 +37,6 @@ pub struct Pace {
     size: Size,
     /// When her short messages would all have left at their mean rate.
     messages_due_s: f64,
-    /// The cells that bulk counts for with each of its request cells.
-    cells_apart: u32,
     answered_cells: u32,
     /// Her recent pieces that were in time, and that were not, and whether those have slowed her.
     pieces: [f64; 2],
@@ -167,29 +165,12 @@ impl Pace {
     }
 
     /// Under `echo`, the cues for more round trips like this one, of which so many cells are the request's.
-    pub fn cueing(&mut self, ticket: &Ticket, request_cells: u32, now: Stamp) -> Cueing {
-        self.cells_apart = ticket.cells / request_cells;
+    pub fn cueing(&self, ticket: &Ticket, request_cells: u32, now: Stamp) -> Cueing {
         let trip_s = f64::from(ticket.cells) / self.rate.cells_per_s;
-        self.cues(trip_s / f64::from(request_cells), now + Duration::from_secs_f64(trip_s + self.path.rtt_s))
-    }
-
-    /// The same for a standby that may have to take over an upload within an RTT.
-    pub fn standing_by(&self, now: Stamp) -> Option<Cueing> {
-        let until = now + Duration::from_secs_f64(self.path.least_rtt_s);
-        self.holds_pieces().then(|| self.cues(self.gap().as_secs_f64(), until))
-    }
-
-    fn cues(&self, every_s: f64, until: Stamp) -> Cueing {
+        let [every, lasts] = [trip_s / f64::from(request_cells), trip_s + self.path.rtt_s].map(Duration::from_secs_f64);
         let noise_s = self.rate.gauge(self.path.link).map_or(0.0, |gauge| gauge.noise_s);
         let [oldest, riding, interval] = self.path.cueing_s(noise_s).map(Duration::from_secs_f64);
-        Cueing {
-            oldest,
-            riding,
-            interval,
-            every: Duration::from_secs_f64(every_s),
-            weight: self.cells_apart.max(1),
-            until,
-        }
+        Cueing { oldest, riding, interval, every, weight: ticket.cells / request_cells, until: now + lasts }
     }
 
     /// Counts cells that took her link unasked, and returns how long the cells under way should wait for them. A train
@@ -231,6 +212,7 @@ impl Pace {
     /// Takes a round trip whose every cell was timed, and what it had to spare.
     pub fn answered(&mut self, mut ticket: Ticket, passage: Passage, spare_us: i32, now: Stamp) {
         self.size.learn(ticket.cells + 1, false);
+        self.size.is_policed = self.rate.is_policed(&ticket);
         self.count_piece(spare_us < 0);
         self.answered_cells = self.answered_cells.saturating_add(ticket.cells);
         let is_stall = f64::from(spare_us) / 1e6 < -f64::from(REACH) * self.path.jitter_s;
@@ -252,9 +234,8 @@ impl Pace {
         }
         self.size.learn(ticket.cells + 1, true);
         self.count_piece(true);
-        if self.rate.lost(ticket, passage.arrived(), &self.path, &mut self.pacer, seconds(now)) {
-            self.size = self.size.afresh();
-        }
+        self.rate.lost(ticket, passage.arrived(), &self.path, &mut self.pacer, seconds(now));
+        self.size.is_policed = self.rate.is_policed(&ticket);
     }
 
     /// Whether a connection is late so often that its count cannot fade. Jitter spoils more the fuller a link is.

@@ -11,14 +11,16 @@ const BY_CHANCE: [f64; 2] = [8.0, 2.0];
 const LEAST_BREAKS: [u32; 2] = [5, 2];
 /// Between two losses that are further apart she may have sent nothing.
 const LONGEST_GAP_S: f64 = 0.5;
-/// Its bucket lets a burst through, so its rate is taken over up to this long.
-const MEASURED_S: f64 = 2.0;
+/// How long arrivals are remembered, before a policer is known and after. Its bucket may hold over a second's worth.
+const REMEMBERED_S: [f64; 2] = [4.0, 30.0];
+/// A spell that comes this soon after another is measured together with it.
+const SOON_S: f64 = 2.0;
 /// The share that she takes of that rate.
 const SHARE: f64 = 0.9;
 /// Resends of what it dropped before take its rate too, so a later spell leaves at least this share of that.
 const LEAST_KEPT: f64 = 0.7;
 /// How long she takes to try twice that rate, at first and at most.
-const DOUBLING_S: [f64; 2] = [5.0, 160.0];
+const DOUBLING_S: [f64; 2] = [8.0, 128.0];
 
 #[derive(Debug, Default)]
 pub struct Policer {
@@ -35,8 +37,9 @@ struct Known {
     /// Cells a second.
     rate: f64,
     least: f64,
-    /// When it first dropped a cell.
+    /// When the two lost round trips left between which that was measured.
     since_s: f64,
+    lost_s: f64,
     /// When it was last met, and the pacer's place then.
     met_s: f64,
     place: u64,
@@ -55,7 +58,8 @@ struct Spell {
 
 impl Policer {
     pub fn arrived(&mut self, ticket: &Ticket, cells: u32) {
-        while self.arrived.pop_front_if(|(at_s, _)| *at_s < ticket.at_s - 2.0 * MEASURED_S).is_some() {}
+        let oldest_s = ticket.at_s - REMEMBERED_S[usize::from(self.is_known(ticket.at_s))];
+        while self.arrived.pop_front_if(|(at_s, _)| *at_s < oldest_s).is_some() {}
         self.arrived.extend(ticket.is_bulk.then_some((ticket.at_s, cells)));
     }
 
@@ -75,35 +79,43 @@ impl Policer {
         let spell = *self.spell.insert(Spell::after(earlier, ticket, cells, RANDOM_SHARE[level]));
         (spell.excess(RANDOM_SHARE[level]) > BY_CHANCE[level] && spell.breaks >= LEAST_BREAKS[level] && ticket.is_bulk)
             .then_some(())?;
-        // Its bucket is empty at each loss, so what got through between two is its rate.
-        let since_s = self.known.map_or(f64::MAX, |known| known.since_s).min(spell.first.at_s);
-        let span = since_s.max(spell.last.at_s - MEASURED_S)..spell.last.at_s;
+        // Its bucket is empty at each loss, so what got through between two is at most its rate.
+        let since_s = match self.known {
+            None => spell.first.at_s,
+            Some(known) if is_news && now_s > known.met_s + SOON_S => known.lost_s,
+            Some(known) => known.since_s.min(spell.first.at_s),
+        };
+        let (lost_s, span) = (spell.last.at_s, since_s.max(spell.last.at_s - REMEMBERED_S[1])..spell.last.at_s);
         (span.end - span.start >= least_s).then_some(())?;
         let through: u32 = self.arrived.iter().filter(|(at_s, _)| span.contains(at_s)).map(|(_, cells)| cells).sum();
         let least = self.known.map_or(0.0, |known| if is_news { LEAST_KEPT * known.rate } else { known.least });
         let rate = least.max(SHARE * f64::from(through) / (span.end - span.start));
-        let new = Known { rate, least, since_s, met_s: now_s, place, doubling_s: DOUBLING_S[0] };
+        let new = Known { rate, least, since_s, lost_s, met_s: now_s, place, doubling_s: DOUBLING_S[0] };
         self.known = Some(match self.known {
             None => new,
-            Some(known) if !is_news => Known { rate, since_s, ..known },
-            Some(known) if now_s < known.met_s + MEASURED_S => Known { doubling_s: known.doubling_s, ..new },
+            Some(known) if !is_news => Known { rate, since_s, lost_s, ..known },
+            Some(known) if now_s < known.met_s + SOON_S => Known { doubling_s: known.doubling_s, ..new },
             Some(known) => Known { doubling_s: DOUBLING_S[1].min(4.0 * known.doubling_s), ..new },
         });
         Some((rate, is_news))
+    }
+
+    pub fn is_known(&self, now_s: f64) -> bool {
+        self.known.is_some_and(|known| !known.is_gone(now_s))
     }
 
     /// The most that a rate may rise to. Trains pass a policer, so only loss can tell if it is still there.
     pub fn limit(&self, now_s: f64) -> f64 {
         self.known
             .filter(|it| !it.is_gone(now_s))
-            .map_or(f64::MAX, |it| it.rate.max(1.0) * ((now_s - it.met_s) / it.doubling_s).powi(2).exp2())
+            .map_or(f64::MAX, |it| it.rate.max(1.0) * ((now_s - it.met_s) / it.doubling_s).exp2())
     }
 }
 
 impl Known {
     /// Whether she has been free to send at eight times its rate, and has not met it.
     fn is_gone(&self, now_s: f64) -> bool {
-        now_s > self.met_s + 1.75 * self.doubling_s
+        now_s > self.met_s + 3.0 * self.doubling_s
     }
 }
 

@@ -80,6 +80,11 @@ impl Rate {
         self.gauges.iter().find(|(known, _)| Some(*known) == link).map(|(_, gauge)| gauge)
     }
 
+    /// Whether a policer dropped her cells not long before this round trip left.
+    pub fn is_policed(&self, ticket: &Ticket) -> bool {
+        self.policer.is_known(ticket.at_s)
+    }
+
     /// Whether cells should leave in trains.
     pub fn has_trains(&self, path: &Path, now_s: f64) -> bool {
         self.search.has_trains(now_s) && 1.01 * self.cells_per_s < self.greatest(path).min(self.policer.limit(now_s))
@@ -166,17 +171,14 @@ impl Rate {
         ticket.place < self.cut && self.gauges.iter().any(|(_, gauge)| gauge.has_just_cut())
     }
 
-    /// Takes a round trip that lost a cell, and of which so many `arrived`. Returns whether a policer is why.
-    pub fn lost(&mut self, ticket: Ticket, arrived: u32, path: &Path, pacer: &mut Pacer, now_s: f64) -> bool {
+    /// Takes a round trip that lost a cell, and of which so many `arrived`.
+    pub fn lost(&mut self, ticket: Ticket, arrived: u32, path: &Path, pacer: &mut Pacer, now_s: f64) {
         self.policer.arrived(&ticket, arrived);
         let (cells, least_s) = (ticket.cells.saturating_sub(arrived).max(1), path.rtt_s / 2.0 + path.room_s());
-        let Some((rate, is_news)) = self.policer.lost(ticket, cells, least_s, pacer.place(), now_s) else {
-            return false;
-        };
+        let Some((rate, is_news)) = self.policer.lost(ticket, cells, least_s, pacer.place(), now_s) else { return };
         // The rest of its losses are known by the end of this pause.
         pacer.pause(f64::from(is_news) * 2.0 * path.rtt_s, now_s);
         self.cut_to(rate, path, pacer, now_s);
-        true
     }
 
     /// Takes the kernels' word on a round trip by TCP.

@@ -11,6 +11,8 @@ const LATE_SHARE: (f64, u32) = (0.1, 8);
 /// What a piece's envelope, key and claim take.
 const PIECE_OVERHEAD_CELLS: f64 = 0.14;
 const MOST_CELLS: u32 = 32;
+/// Behind a policer, for a connection and for an upload.
+const POLICED_CELLS: [u32; 2] = [2, 3];
 /// The loss is an average over about this many cells.
 const CELLS_REMEMBERED: f64 = 8_000.0;
 
@@ -21,12 +23,14 @@ pub struct Size {
     late: f64,
     /// Whether her bulk is an upload's pieces, whose spoiling costs only their bytes.
     pub are_pieces: bool,
+    /// A policer drops nothing for long, and then cells of every round trip.
+    pub is_policed: bool,
 }
 
 impl Default for Size {
     /// Until a link has shown otherwise, it is taken for ordinary Wi-Fi.
     fn default() -> Self {
-        Self { cells: 150.0, lost: 0.5, late: 0.0, are_pieces: false }
+        Self { cells: 150.0, lost: 0.5, late: 0.0, are_pieces: false, is_policed: false }
     }
 }
 
@@ -38,10 +42,6 @@ impl Size {
         self.late *= kept;
     }
 
-    pub fn afresh(self) -> Self {
-        Self { are_pieces: self.are_pieces, ..Self::default() }
-    }
-
     /// Takes word that jitter made a round trip late.
     pub fn was_late(&mut self) {
         self.late += 1.0;
@@ -49,6 +49,9 @@ impl Size {
 
     /// One more cell goes the other way.
     pub fn cells(&self) -> u32 {
+        if self.is_policed {
+            return POLICED_CELLS[usize::from(self.are_pieces)];
+        }
         if self.are_pieces {
             // What loss spoils then equals what heads and receipts take, which makes their sum least.
             let best = (PIECE_OVERHEAD_CELLS * self.cells / self.lost).sqrt();

@@ -64,18 +64,12 @@ impl Core {
         else {
             return;
         };
-        let is_held = active.carries_bulk() && self.clearance(active, turn.now).is_none();
         let [has_us, would_us] = [active, standby].map(|circuit| circuit.health.slack.best_us());
         let (is_roomier, left) = (would_us > 2 * has_us && has_us < AMPLE_US, active.id());
-        let takes_over = is_roomier || active.health.is_fit() && self.counts.probes_wanted(&active.relays).is_some();
-        if !(takes_over || is_held) || self.clearance(standby, turn.now).is_none() {
-            return;
-        }
-        let Some([active, standby]) = self.circuits.active_and_standby() else { return };
-        if !takes_over {
-            // If the pieces in doubt turn out to call for a rest, it then has its cues.
-            self.traffic.pace.standing_by(turn.now).into_iter().for_each(|cueing| standby.wire.keep_cueing(cueing));
-        } else {
+        if (is_roomier || active.health.is_fit() && self.counts.probes_wanted(&active.relays).is_some())
+            && self.clearance(standby, turn.now).is_some()
+            && let Some([active, standby]) = self.circuits.active_and_standby()
+        {
             (active.role, standby.role) = (Role::Standby, Role::Active);
             if is_roomier && !std::mem::replace(&mut self.traffic.pace.has_left_tight, true) {
                 self.circuits[left].finishes_requests = true;

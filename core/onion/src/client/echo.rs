@@ -79,8 +79,6 @@ pub struct Echo {
     cueing: Option<Cueing>,
     /// When the latest question left.
     asked: Stamp,
-    /// Whether a reply cell has come since.
-    follows: bool,
     /// Whether bulk has been held back while verdicts were awaited.
     is_hurried: bool,
     stale_cues: u8,
@@ -95,13 +93,6 @@ pub struct Echo {
     /// The questions before this one were asked before the last timely answer or silence.
     counted: u32,
     is_measured: bool,
-}
-
-impl Cueing {
-    /// Whether they are for an upload's pieces, on which questions ride more often than they would go alone.
-    fn rides_often(&self) -> bool {
-        self.riding < self.interval
-    }
 }
 
 impl Echo {
@@ -119,7 +110,6 @@ impl Echo {
             bulk: None,
             cueing: None,
             asked: Stamp::default(),
-            follows: false,
             is_hurried: false,
             stale_cues: 0,
             due: None,
@@ -170,10 +160,11 @@ impl Echo {
     /// Has a question follow a backward cell that has just come. Cells that are `gap` apart may share one, but for the last.
     /// That one comes with the time for which its question may go unanswered.
     pub fn follow(&mut self, now: Stamp, gap: Duration, reply_cells: usize, last: Option<Duration>) {
-        self.follows = true;
         let by = match self.cueing {
-            // It waits only for the next request cell.
-            Some(it) if it.rides_often() => (self.asked + it.interval).min(now + it.riding.max(it.every * 6 / 5)),
+            // Among an upload's pieces it waits only for the next that a question rides on.
+            Some(it) if it.riding < it.interval => {
+                (self.asked + it.interval).min(now + it.riding.max(it.every * 6 / 5))
+            }
             Some(cueing) => self.asked + cueing.interval,
             None if last.is_some() || gap >= self.wait => Stamp::default(),
             None => now + self.wait,
@@ -282,11 +273,7 @@ impl Echo {
             (self.due, self.answer_by) = (None, None);
         }
         let is_cue_due = self.cueing.is_some_and(|it| {
-            if rides {
-                self.asked + it.riding <= now + it.every || self.follows && it.rides_often()
-            } else {
-                self.asked + it.interval <= now
-            }
+            if rides { self.asked + it.riding <= now + it.every } else { self.asked + it.interval <= now }
         });
         if cells == 0 && !is_cue_due && self.due.is_none_or(|due| due > now) {
             return None;
@@ -303,7 +290,7 @@ impl Echo {
         self.unanswered = if wants_answer { 0 } else { self.unanswered + 1 };
         (self.next_number, self.ordered) = (number.checked_add(1)?, self.ordered + cells);
         self.answer_by.take_if(|_| wants_answer);
-        (self.due, self.asked, self.follows) = (self.answer_by, now, false);
+        (self.due, self.asked) = (self.answer_by, now);
         let floor = needed.into_iter().chain(self.open.front().map(|open| open.number)).fold(number, u32::min);
         Some(Question { number, floor, wants_answer })
     }

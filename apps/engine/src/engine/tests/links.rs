@@ -277,15 +277,10 @@ fn under_echo_cues_take_little_of_a_narrow_downlink() {
 
 #[test]
 fn random_loss_does_not_slow_it_and_spoils_little_beside_the_lost_cells() {
-    for (loss, links) in [(0.005, [(10.0, 0.7), (30.0, 0.7)]), (0.02, [(10.0, 0.6), (30.0, 0.55)])] {
-        // Three cells are lost 3.0 times as often as one. Chance moves that by 0.25 in the shortest run, and by 0.08 in all four.
-        let mut spoiled = 0.0;
-        for ((mbit, least_goodput), is_down) in links.into_iter().flat_map(|link| [(link, false), (link, true)]) {
-            let (goodput, unproved) = Bulk::open(Case { loss, is_down, ..link(mbit) }).measure(30);
-            assert!(goodput >= least_goodput, "{mbit} {loss} {is_down}: {goodput}");
-            spoiled += unproved * mbit / 80.0;
-        }
-        assert!(spoiled <= 3.3 * loss, "{loss}: {spoiled}");
+    // Three cells are lost three times as often as one, so the first run must be long for chance to keep below 3.3.
+    let rows = [(10.0, 0.005, 0.7, 180), (10.0, 0.02, 0.6, 30), (30.0, 0.005, 0.7, 60), (30.0, 0.02, 0.55, 30)];
+    for (mbit, loss, least_goodput, seconds) in rows {
+        Case { loss, ..link(mbit) }.gives(seconds, least_goodput, 3.3 * loss);
     }
 }
 
