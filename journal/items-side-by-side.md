@@ -59,3 +59,17 @@ One run each, with a load of 30 to 60. In the last row's run the host took 11% o
 
 In that last run 46 items had an Unproved round trip. Growing to 32 at once took the first 5 s, and each generation then started in one burst.
 Untried: starting items 25 ms apart, growing faster, and at the desk taking more at once, with an item's certificate asked for beside the word that she has it.
+
+## Starting them one by one
+
+Items now start one at a time, a room's worth in 0.8 s, up to 48. A late one takes half an item off the room, and no longer half of it. Growing by five made 54 of 200 late in the model, so it stays three.
+
+The desk's wait was not its disk. Each certificate takes three calls, and the log asks the directory about each, so an item waits 0.8 s however many go beside it.
+It now takes 56 at once, and gives the log the age of its listing, so that one check serves all.
+
+| One run each, with a load of 80 to 180 | Stored | Fetched |
+|---|---|---|
+| Before | 20.2 s; in a second run, 40.9 s | 9.8 s; 10.0 s |
+| After | 19.7 s | 6.9 s |
+
+These were made together. In a run in between, 54 items met a stall of the machine, which kept the room near 35. Batches in one session were not built, for the reasons above.
