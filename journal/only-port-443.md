@@ -24,6 +24,7 @@ An editor calls witnesses, directory replicas and log replicas, at any ports. On
 | Calls framed straight on TCP, passed on by the directory | A second transport for streams, limits and silence. The directory would also speak for the witnesses that check it. |
 
 An audit needs the directory anyway, so the gateway adds no new thing that must be up. QUIC's migration makes a change of gateway a mere change of address, so calls under way survive it.
+She first kept only the gateway that answered first, which failed [when that one was cut off](bugs/cut-off-gateway-strands-editor.md).
 It takes only editors', spares' and the operator's keys, and sends only to listed nodes. Otherwise strangers could use it to get behind a firewall that trusts the directory's address.
 
 One run on a busy shared machine, with a development build in network namespaces: `desk fetch` of a 12 MB item on a line of 50 Mbit/s. Every copy was whole and certified.

@@ -9,6 +9,7 @@ use alibi_base::{Identity, Peer};
 use parking_lot::Mutex;
 use quinn::{ClientConfig, Endpoint};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::link::{Link, Links};
@@ -29,7 +30,7 @@ type Attempt = watch::Receiver<Option<Result<Arc<Link>, Error>>>;
 pub(crate) struct Dialler {
     pub identity: Identity,
     endpoint: Endpoint,
-    pub tunnel: OnceLock<Endpoint>,
+    pub tunnels: OnceLock<Vec<Endpoint>>,
     attempts: Mutex<HashMap<Peer, Attempt>>,
     links: Arc<Links>,
 }
@@ -38,7 +39,7 @@ impl Dialler {
     pub fn new(identity: Identity, endpoint: Endpoint) -> Self {
         let links = Arc::default();
         tokio::spawn(Links::keep_alive(Arc::downgrade(&links)));
-        Self { identity, endpoint, tunnel: OnceLock::new(), attempts: Mutex::default(), links }
+        Self { identity, endpoint, tunnels: OnceLock::new(), attempts: Mutex::default(), links }
     }
 
     pub async fn link(&self, peer: Peer) -> Result<Arc<Link>, Error> {
@@ -78,18 +79,19 @@ impl Dialler {
         config.transport_config(transport::settings(true, 0));
         let direct = self.endpoint.connect_with(config.clone(), peer.address, "alibi");
         let direct = direct.map_err(|why| Error::Unreachable(why.to_string()))?;
-        let ((done, attempt), links, tunnel) = (watch::channel(None), self.links.clone(), self.tunnel.get().cloned());
+        let ((done, attempt), links, tunnels) = (watch::channel(None), self.links.clone(), self.tunnels.get().cloned());
         tokio::spawn(async move {
-            let (patience, ways) = match tunnel {
+            let (patience, ways) = match tunnels {
                 Some(_) => (HANDSHAKE + TUNNELLING, ", by UDP or through the directory by TCP"),
                 None => (HANDSHAKE, ""),
             };
             let tunnelled = async {
-                let tunnel = tunnel?;
+                let tunnels = tunnels?;
                 if !LACKS_UDP.load(Relaxed) {
                     sleep(UDP_HEAD_START).await;
                 }
-                Some(tunnel.connect_with(config, peer.address, "alibi").ok()?.await)
+                let through = |tunnel: &Endpoint| tunnel.connect_with(config.clone(), peer.address, "alibi").ok();
+                JoinSet::from_iter(tunnels.iter().filter_map(through)).join_next().await?.ok()
             };
             let (result, by_tcp) = tokio::select! {
                 biased;

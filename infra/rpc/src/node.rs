@@ -93,9 +93,9 @@ impl Node {
         Self::bind(identity, SocketAddr::new(any, 0))
     }
 
-    /// From now on, a peer that UDP does not soon reach is also tried through any of these [gateways](crate::Gateway).
+    /// From now on, a peer that UDP does not soon reach is also tried through each of these [gateways](crate::Gateway).
     pub fn fall_back_on(&self, gateways: Vec<Peer>) -> io::Result<()> {
-        self.0.dialler.tunnel.set(Tunnel::open(self.0.dialler.identity.clone(), gateways)?).ok();
+        self.0.dialler.tunnels.set(Tunnel::to_each(&self.0.dialler.identity, &gateways)?).ok();
         Ok(())
     }
 
@@ -287,7 +287,8 @@ impl Node {
 
 impl Port {
     fn close(&self) {
-        [&self.endpoint].into_iter().chain(self.dialler.tunnel.get()).for_each(|it| it.close(0u32.into(), b"stopping"));
+        let tunnels = self.dialler.tunnels.get().into_iter().flatten();
+        tunnels.chain([&self.endpoint]).for_each(|it| it.close(0u32.into(), b"stopping"));
         self.routes.clear();
     }
 }

@@ -3,6 +3,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use alibi_base::{Identity, Peer};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
+use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -78,7 +79,7 @@ async fn a_connection_outlives_its_gateway() {
     let (second, _) = start(address, is_second_open.clone()).await;
     let mut config = quinn::ClientConfig::new(crate::tls::client(&identity(2), key));
     config.transport_config(transport::settings(true, 0));
-    let tunnel = Tunnel::open(identity(2), vec![first, second]).unwrap();
+    let tunnel = Tunnel::open(identity(2), vec![first], vec![first, second]).unwrap();
     let connection = tunnel.connect_with(config, address, "alibi").unwrap().await.unwrap();
     let call = async || {
         let (mut sending, mut receiving) = connection.open_bi().await.unwrap();
@@ -90,4 +91,46 @@ async fn a_connection_outlives_its_gateway() {
     running.await.unwrap_err();
     is_second_open.store(true, Relaxed);
     assert_eq!(call().await, "here");
+}
+
+#[tokio::test]
+async fn a_gateway_that_answers_first_but_is_cut_off_keeps_her_from_no_node() {
+    // The node's listed address passes on all packets but her own.
+    let (front, server) =
+        (UdpSocket::bind("127.0.0.1:0").await.unwrap(), Node::bind(&identity(4), ([127, 0, 0, 1], 0).into()).unwrap());
+    server.serve(|_| true, |_, GetRelease| async { "here".to_owned() });
+    let her = Node::bind(&identity(2), ([127, 0, 0, 1], 0).into()).unwrap();
+    let (address, inner, own) = (front.local_addr().unwrap(), server.peer().address, her.peer().address);
+    tokio::spawn(async move {
+        let (mut bytes, mut outer) = ([0; LONGEST_PACKET], inner);
+        loop {
+            let (length, from) = front.recv_from(&mut bytes).await.unwrap();
+            if from == inner {
+                front.send_to(&bytes[..length], outer).await.unwrap();
+            } else if from != own {
+                outer = from;
+                front.send_to(&bytes[..length], inner).await.unwrap();
+            }
+        }
+    });
+
+    // The sound one begins to answer only once the other has a packet of hers.
+    let (has_packet, listener) = (Arc::new(Notify::new()), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (sound, told) =
+        (Peer { key: identity(5).public(), address: listener.local_addr().unwrap() }, has_packet.clone());
+    tokio::spawn(async move {
+        has_packet.notified().await;
+        Gateway::new(&identity(5), |_| true, move |it| *it == address).serve(listener).await;
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let cut_off = Peer { key: identity(1).public(), address: listener.local_addr().unwrap() };
+    let loses = move |_: &SocketAddr| {
+        told.notify_one();
+        false
+    };
+    tokio::spawn(Gateway::new(&identity(1), |_| true, loses).serve(listener));
+
+    her.fall_back_on(vec![cut_off, sound]).unwrap();
+    let peer = Peer { address, ..server.peer() };
+    timeout(PATIENCE, async { while her.call(peer, &GetRelease, PATIENCE).await.is_err() {} }).await.unwrap();
 }

@@ -1,6 +1,6 @@
-//! The caller's side: a socket for QUIC that keeps a connection to any one gateway.
+//! The caller's side: a socket for QUIC for each gateway, since one that she reaches may itself be cut off.
 //!
-//! To a peer, another gateway is only another address of the caller's. So calls outlive a gateway's death.
+//! A socket that loses its gateway takes any other. To a peer, that is only another address of the caller's, so her calls go on.
 
 use std::io::{self, IoSliceMut};
 use std::net::{Ipv6Addr, SocketAddr};
@@ -18,7 +18,7 @@ use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
@@ -27,6 +27,8 @@ use crate::timers::QuicRuntime;
 
 /// A gateway that is silent for this long is left, before the calls through it give up.
 const SILENCE: Duration = Duration::from_millis(2500);
+/// One that has brought no packet for this long is left too, since its places are few.
+const IDLE: Duration = Duration::from_secs(15);
 const CONNECTING_TIME: Duration = Duration::from_secs(5);
 const RETRY_GAP: Duration = Duration::from_millis(500);
 
@@ -37,11 +39,17 @@ pub(crate) struct Tunnel {
 }
 
 impl Tunnel {
+    /// Peers with the same key are one gateway's ports, and must be neighbours.
+    pub fn to_each(identity: &Identity, gateways: &[Peer]) -> io::Result<Vec<Endpoint>> {
+        let open = |own: &[Peer]| Self::open(identity.clone(), own.into(), gateways.into());
+        gateways.chunk_by(|a, b| a.key == b.key).map(open).collect()
+    }
+
     /// It connects only once it has a packet to send.
-    pub fn open(identity: Identity, gateways: Vec<Peer>) -> io::Result<Endpoint> {
+    pub(super) fn open(identity: Identity, own: Vec<Peer>, all: Vec<Peer>) -> io::Result<Endpoint> {
         let ((outgoing, unsent), (arrivals, incoming)) =
             (mpsc::channel(WAITING_PACKETS), mpsc::channel(WAITING_PACKETS));
-        tokio::spawn(keep_up(identity, gateways, unsent, arrivals));
+        tokio::spawn(keep_up(identity, own, all, unsent, arrivals));
         let socket = Arc::new(Self { outgoing, incoming: incoming.into() });
         Endpoint::new_with_abstract_socket(EndpointConfig::default(), None, socket, Arc::new(QuicRuntime))
     }
@@ -49,30 +57,35 @@ impl Tunnel {
 
 async fn keep_up(
     identity: Identity,
-    gateways: Vec<Peer>,
+    own: Vec<Peer>,
+    all: Vec<Peer>,
     mut unsent: mpsc::Receiver<Packet>,
     arrivals: mpsc::Sender<Packet>,
 ) {
+    let mut gateways = &own;
     // QUIC soon sends that packet again.
     while unsent.recv().await.is_some() {
-        let Ok(Some(stream)) = timeout(CONNECTING_TIME, first_to_answer(&identity, &gateways)).await else {
+        let Ok(Some(stream)) = timeout(CONNECTING_TIME, first_to_answer(&identity, gateways)).await else {
             while unsent.try_recv().is_ok() {}
             sleep(RETRY_GAP).await;
             continue;
         };
         let (reader, mut writer) = tokio::io::split(stream);
-        let inward = async {
-            let mut reader = BufReader::new(reader);
-            while let Ok(packet) = read(&mut reader, SILENCE).await {
-                if let Some(packet) = packet {
+        let until_idle = async {
+            let (mut reader, mut used) = (BufReader::new(reader), Instant::now());
+            while used.elapsed() < IDLE {
+                if let Some(packet) = read(&mut reader, SILENCE).await? {
+                    used = Instant::now();
                     arrivals.send(packet).await.ok();
                 }
             }
+            io::Result::Ok(())
         };
-        tokio::select! {
-            () = inward => {}
-            _ = write_all(&mut writer, &mut unsent) => {}
-        }
+        let ended = tokio::select! {
+            ended = until_idle => ended,
+            ended = write_all(&mut writer, &mut unsent) => ended,
+        };
+        gateways = if ended.is_ok() { &own } else { &all };
     }
 }
 
