@@ -108,9 +108,16 @@ fn through_an_http_proxy_every_datagram_is_reported_as_resent_and_a_refusal_ends
         pair.until(|pair| pair.client.report.is_some());
         assert!(pair.client.report.unwrap()[0].resent.meets(Span { start: number, end: number + 1 }));
     }
-    let mut refused = through_proxy("HTTP/1.1 403 Forbidden\r\n\r\n");
-    refused.until(|pair| pair.client.has_ended);
-    assert!(!refused.client.is_open);
+    for (answer, trouble) in [
+        ("HTTP/1.1 403 Forbidden\r\n\r\n", tcp::ProxyTrouble::Answers(403)),
+        ("HTTP/1.1 407 Who are you\r\n\r\n", tcp::ProxyTrouble::WantsPassword),
+        ("HTTP/1.1 2 is no status\r\n", tcp::ProxyTrouble::NoAnswer),
+    ] {
+        let mut refused = through_proxy(answer);
+        refused.until(|pair| pair.client.has_ended);
+        assert!(!refused.client.is_open);
+        assert_eq!(refused.client.pool.proxy_trouble, Some(trouble));
+    }
 }
 
 impl Pair {

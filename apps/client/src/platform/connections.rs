@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::OnceLock;
+use std::sync::{Once, OnceLock};
 
 use alibi_base::Peer;
 use alibi_engine::DriverState;
@@ -15,6 +15,8 @@ use foldhash::HashMap;
 const MOST_WAITING_BYTES: usize = 4 << 20;
 
 static HTTP_PROXY: OnceLock<SocketAddr> = OnceLock::new();
+/// Done once the proxy has opened a connection, or she has been told why it does not.
+static PROXY_JUDGED: Once = Once::new();
 
 /// Has the clients that this program starts from now on make their connections through an HTTP proxy. They still take UDP
 /// where that works. Only the first call counts.
@@ -146,6 +148,7 @@ impl Connections {
         let Some(Line::Dialling { racers, waiting }) = self.lines.get_mut(&link) else { return self.fail(link) };
         racers.retain(|racer| *racer != token);
         if is_open {
+            PROXY_JUDGED.call_once(|| ());
             let waiting = std::mem::take(waiting);
             self.reset(link);
             self.own_port_serves = is_own_port;
@@ -155,6 +158,9 @@ impl Connections {
             self.links.remove(&token);
             if racers.is_empty() {
                 self.fail(link);
+                if let Some((proxy, trouble)) = self.proxy.zip(self.pool.proxy_trouble) {
+                    PROXY_JUDGED.call_once(|| tracing::warn!("the HTTP proxy at {proxy} {trouble}"));
+                }
             }
         }
     }

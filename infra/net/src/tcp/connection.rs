@@ -23,7 +23,7 @@ pub struct Connection {
     pub(super) socket: Socket,
     tls: rustls::Connection,
     /// Until an HTTP proxy has agreed, if it goes through one.
-    tunnel: Option<Tunnel>,
+    pub(super) tunnel: Option<Tunnel>,
     is_through_proxy: bool,
     /// TLS records that the kernel has not taken.
     unsent: Vec<u8>,

@@ -23,6 +23,7 @@ pub use doorbell::Doorbell;
 use own::Poller;
 #[cfg(target_os = "linux")]
 pub use own::{listen, set_deaf};
+pub use tunnel::ProxyTrouble;
 
 /// The port that the fewest networks block.
 pub const WEB_PORT: u16 = 443;
@@ -41,12 +42,14 @@ pub struct Pool {
     issued: u64,
     unflushed: Vec<Token>,
     bytes: u64,
+    /// Why an HTTP proxy last failed to open a connection.
+    pub proxy_trouble: Option<ProxyTrouble>,
 }
 
 impl Pool {
     pub fn new() -> io::Result<Self> {
         let (poller, (connections, unflushed)) = (Poller::new()?, Default::default());
-        Ok(Self { poller, connections, issued: 0, unflushed, bytes: 0 })
+        Ok(Self { poller, connections, issued: 0, unflushed, bytes: 0, proxy_trouble: None })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -105,6 +108,7 @@ impl Pool {
             self.bytes += std::mem::take(&mut connection.bytes);
             self.unflushed.push(token);
             if outcome.is_err() {
+                self.proxy_trouble = connection.tunnel.as_ref().map(tunnel::Tunnel::trouble).or(self.proxy_trouble);
                 self.connections.remove(&token);
                 hear(token, Heard::Ended);
             }

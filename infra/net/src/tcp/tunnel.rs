@@ -30,4 +30,26 @@ impl Tunnel {
             httparse::Status::Complete(_) => Err(ErrorKind::ConnectionRefused.into()),
         }
     }
+
+    /// Why it has failed.
+    pub fn trouble(&self) -> ProxyTrouble {
+        let mut headers = [httparse::EMPTY_HEADER; 100];
+        let mut answer = httparse::Response::new(&mut headers);
+        answer.parse(&self.0).ok();
+        match answer.code {
+            Some(407) => ProxyTrouble::WantsPassword,
+            Some(code) => ProxyTrouble::Answers(code),
+            None => ProxyTrouble::NoAnswer,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum ProxyTrouble {
+    #[error("cannot be reached, or gives no answer in HTTP; check its address and port")]
+    NoAnswer,
+    #[error("wants a name and password, which Alibi cannot give")]
+    WantsPassword,
+    #[error("answers {0} when asked to CONNECT to a relay; it must allow that to port 443 of any IP address")]
+    Answers(u16),
 }
