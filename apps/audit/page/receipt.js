@@ -2,7 +2,7 @@
 
 /**
  * @typedef {{session: string, reporter: string, story: string | null, story_key: string | null, bureau: string, rules: number[], policy: string, held_to: string,
- *   regions: string[], areas: Disc[], client: Disc | null, timed: [string, string] | null, endpoint: Disc,
+ *   waived: string | null, regions: string[], areas: Disc[], client: Disc | null, timed: [string, string] | null, endpoint: Disc,
  *   relays: {key: string, landmark: Disc | null, steady: boolean}[],
  *   margin_ppm: number, max_rtt_us: number | null, max_stage_rtt_us: (number | null)[],
  *   leg_limits: [number, number][] | null}} Circuit
@@ -131,7 +131,7 @@ function showReceipt(receipt) {
   const { circuit, reason } = receipt;
   byId("receipt").hidden = false;
   const verdict = reason ? `${receipt.outcome}${receipt.shifted ? ", in a lasting shift" : ""}. Unproved: ${data.reasons[reason]}` : receipt.holds ? `Proved ${receipt.atAnySpeed ? "at any speed" : "in fibre"}` : `${receipt.outcome}: the log says Proved, but it does not hold`;
-  Object.assign(byId("verdict"), { textContent: verdict, className: receipt.holds ? "good" : "bad" });
+  Object.assign(byId("verdict"), { textContent: circuit.waived ? `${verdict}. ${circuit.waived}` : verdict, className: receipt.holds ? "good" : "bad" });
   const boxes = circuit.regions.flatMap((key) => data.regions[key]);
   worldMap.draw({ stops: stopsOf(circuit), boxes, areas: circuit.areas, ...reachOf(receipt) });
   byId("inequality").replaceChildren(...inequalities(receipt));

@@ -158,8 +158,18 @@ impl Request {
         if checked.is_by_retired_key {
             writeln!(out, "{NOT_TRUSTED}")?;
         }
-        let caveat =
-            bundle.is_none().then(|| "Some of these receipts may be Unproved, and others may be missing.".into());
+        let caveat = match bundle {
+            Some(Sealed { report, .. }) => {
+                Some(report.outcome()).filter(|it| it != "passed").map(|outcome| format!("Its audit {outcome}."))
+            }
+            None => {
+                let waived = checked.waived.if_any().map(|it| format!(" In some of them, {}.", it.warning()));
+                Some(format!(
+                    "Some of these receipts may be Unproved, and others may be missing.{}",
+                    waived.unwrap_or_default()
+                ))
+            }
+        };
         Ok(Finding { passes: checked.passed(), caveat, network: checked.network })
     }
 }

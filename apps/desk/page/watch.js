@@ -1,12 +1,13 @@
 // The alerts, and the live view of each story.
 
-import { byId, call, count, el, when } from "../../web/page/web.js";
+import { badge, byId, call, count, el, waived, when } from "../../web/page/web.js";
 
 /**
  * @typedef {{id: string, event: string | null, story: string | null, sender: string, sender_key: string, bureau: string, day: string, seen_ms: number, is_live: boolean, words: string}} Alert
+ * @typedef {import("../../web/page/web.js").Waiver} Waiver
  * @typedef {{ends: string, time_us: number, limit_us: number | null}} Stage
- * @typedef {{name: string, bureau: string, heard_ms: number, stages: Stage[]}} Reporter
- * @typedef {{label: string | null, total: number[], bars: Record<string, number[]>, reporters: Reporter[]}} Story
+ * @typedef {{name: string, bureau: string, heard_ms: number, waived: Waiver | null, stages: Stage[]}} Reporter
+ * @typedef {{label: string | null, total: number[], bars: Record<string, number[]>, waived: Waiver | null, reporters: Reporter[]}} Story
  */
 
 const BAR_MS = 5_000;
@@ -60,7 +61,7 @@ function alertRow({ story, sender, bureau, day, seen_ms, is_live, words }) {
 }
 
 /** @param {Story} story */
-function storyRow({ label, total: [proved, unproved], bars, reporters }) {
+function storyRow({ label, total: [proved, unproved], bars, waived: waiver, reporters }) {
   const last = Math.floor(Date.now() / BAR_MS);
   const recent = Array.from({ length: BARS }, (_, place) => bars[(last - BARS + 1 + place) * BAR_MS] ?? [0, 0]);
   const most = Math.max(...recent.map(([good, bad]) => good + bad));
@@ -74,18 +75,20 @@ function storyRow({ label, total: [proved, unproved], bars, reporters }) {
   return el("li", {},
     el("h3", { className: "text" }, label ?? "No story"),
     el("p", { className: "quiet" }, `${count(proved, "round trip")} Proved, ${unproved.toLocaleString("en")} Unproved`),
+    waiver && badge("warn waived", `Waived in some: ${waived(waiver)}`),
     el("div", { className: "bars", title: "Round trips in the last five minutes. The Unproved are red." }, ...chart),
     ...reporters.sort((one, other) => one.name.localeCompare(other.name)).map(reporterRow));
 }
 
 /** @param {Reporter} reporter */
-function reporterRow({ name, bureau, heard_ms, stages }) {
+function reporterRow({ name, bureau, heard_ms, waived: waiver, stages }) {
   const minutes = Math.floor((Date.now() - heard_ms) / 60_000);
   /** @type {(us: number) => string} */
   const ms = (us) => (us / 1000).toFixed(1);
   return el("div", {},
     el("p", { className: "row" }, el("span", { className: "grow" }, el("bdi", {}, name), ` to ${bureau}`),
       el("span", { className: "quiet" }, minutes > 59 ? when(heard_ms) : minutes > 0 ? `${minutes} min ago` : "just now")),
+    waiver && badge("warn waived", `Waived: ${waived(waiver)}`),
     ...stages.map(({ ends, time_us, limit_us }, number) => el("div", { className: "stage quiet", title: ends },
       `Stage ${number + 1}: ${ms(time_us)} ms${limit_us === null ? "" : `, of at most ${ms(limit_us)}`}`,
       limit_us !== null && el("meter", { max: limit_us + 1, high: limit_us, optimum: 0, value: time_us }))));

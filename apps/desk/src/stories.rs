@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use alibi_base::PublicKey;
-use alibi_proof::Borders;
+use alibi_proof::{Borders, Waiver};
 use alibi_records::receipts::{Circuits, Context, story_key};
 use serde::Serialize;
 
@@ -27,6 +27,8 @@ struct Story {
     /// Its Proved and Unproved receipts: in all, and in each five seconds of late, by their start.
     total: [u64; 2],
     bars: BTreeMap<u64, [u64; 2]>,
+    /// What was waived for any of those.
+    waived: Option<Waiver>,
     reporters: Vec<Reporter>,
 }
 
@@ -37,6 +39,7 @@ pub struct Reporter {
     name: String,
     bureau: String,
     heard_ms: u64,
+    waived: Option<Waiver>,
     stages: Vec<Stage>,
 }
 
@@ -59,14 +62,16 @@ impl Reporter {
             name,
             bureau: context.endpoint_name.clone(),
             heard_ms,
+            waived: context.session.waived.if_any().cloned(),
             stages: stages.collect(),
         }
     }
 }
 
 impl Stories {
-    pub fn count(&mut self, label: &Option<String>, more: [u64; 2], now_ms: u64) {
+    pub fn count(&mut self, label: &Option<String>, more: [u64; 2], waived: Option<&Waiver>, now_ms: u64) {
         let story = self.heard_of(label, now_ms);
+        story.waived = story.waived.iter().chain(waived).cloned().reduce(|all, more| all.and(&more));
         story.bars.retain(|start_ms, _| start_ms.abs_diff(now_ms) < BARS * BAR_MS);
         for counts in [&mut story.total, story.bars.entry(now_ms - now_ms % BAR_MS).or_default()] {
             *counts = [counts[0] + more[0], counts[1] + more[1]];

@@ -206,7 +206,9 @@ impl Watch {
             }
             kept.suspense.clear(activity.cleared.iter().flatten().copied());
             if is_live {
-                activity.counts.iter().for_each(|(story, counts)| stories.count(story, *counts, now_ms));
+                for (story, counts) in &activity.counts {
+                    stories.count(story, *counts, activity.waived.get(story), now_ms);
+                }
                 for ((story, key), (context, times_us)) in &activity.latest {
                     stories.show(story, Reporter::new(name(key), context, times_us, &self.geometry, now_ms));
                 }

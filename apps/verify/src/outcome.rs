@@ -88,6 +88,11 @@ pub struct Assessor {
     geometry: Circuits,
 }
 
+/// Whether a waiver fails an audit. With no policy asked, that is what its reporter wanted, and not only what she could prove.
+pub(crate) fn waiver_fails(waived: &alibi_proof::Waiver, asked: Option<&Policy>) -> bool {
+    !waived.is_empty() && asked.is_none_or(|asked| !waived.within(asked).is_empty())
+}
+
 impl Assessor {
     pub fn new(asked: Option<Policy>, requires_echo: bool) -> Self {
         Self { asked, requires_echo, geometry: Circuits::default() }
@@ -124,9 +129,7 @@ impl Assessor {
         if is_disowned && logged.is_proved() {
             return (Outcome::Disowned, 0);
         }
-        // A receipt's own policy is what its reporter wanted, and not only what she could prove.
-        let waived = &circuit.context().session.waived;
-        if !waived.is_empty() && self.asked.as_ref().is_none_or(|asked| !waived.within(asked).is_empty()) {
+        if waiver_fails(&circuit.context().session.waived, self.asked.as_ref()) {
             return (Outcome::Waived, 0);
         }
         if self.requires_echo && !matches!(circuit.context().basis, Basis::Stages { timing: Timing::Echo, .. }) {

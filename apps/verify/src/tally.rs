@@ -251,6 +251,10 @@ impl Tally {
                 if first == last { first.to_string() } else { format!("{first} to {last}") }
             };
             let Some(&count) = session.counts.first() else {
+                // No tolerance of cut sessions covers one that may have sent under a waiver.
+                if !session.has_receipts && crate::outcome::waiver_fails(&session.waived, report.policy.as_ref()) {
+                    report.note(Fault::Waived, 1, || format!("{}, which waived {}", whose(), session.waived));
+                }
                 let exposed_nothing = !session.needs_every_receipt && !asks_twice;
                 unaccepted += u64::from(!(exposed_nothing && report.tolerance.accepts_proved_content));
                 report.cut.note(1, || match &session.gaps()[..] {

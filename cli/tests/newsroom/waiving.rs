@@ -1,6 +1,8 @@
 //! Items, files and replies under a policy that has Belgium, which is too near the bureau to be proved.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
 
 use serde_json::json;
 
@@ -10,6 +12,29 @@ use super::{Newsroom, STORY, ids, noise};
 
 /// An anchor's disc there ends 2 km short of Belgium's region, which is less than a proof allows for her travel.
 const BESIDE_BELGIUM: &str = "50.0,2.9";
+
+struct Disk;
+
+impl alibi_checker::Files for Disk {
+    fn open(&self, path: &Path) -> io::Result<impl Read> {
+        File::open(path)
+    }
+
+    fn path_below(&self, _: &Path, _: &Path) -> Vec<PathBuf> {
+        Vec::new()
+    }
+}
+
+/// What `verify.html` adds to "It holds".
+fn caveat(room: &Newsroom, name: &str) -> String {
+    let (file, network) = (room.path(name), Some(room.path("edna/network.toml")));
+    let (given, fingerprint, permit_from, disowned, cosigners, trust_retired) = Default::default();
+    let request =
+        alibi_checker::Request { file, given, network, fingerprint, permit_from, disowned, cosigners, trust_retired };
+    let finding = request.check(&Disk, &mut io::sink()).unwrap();
+    assert!(finding.passes);
+    finding.caveat.unwrap_or_default()
+}
 
 #[test]
 fn an_item_waits_for_her_consent_and_then_proves_the_rest_and_all_that_shows_it_says_so() {
@@ -32,7 +57,11 @@ fn an_item_waits_for_her_consent_and_then_proves_the_rest_and_all_that_shows_it_
     let verified = room.run(&verify);
     assert!(verified.code == Some(1) && verified.out.contains("FAILS for what was waived: BE"), "{verified:?}");
     let audit = |never| room.run(&format!("audit --home edna --story {STORY} --never {never} --accept-proved-content"));
-    assert!(audit(FAR).ok().contains("says nothing of what was waived: BE"));
+    let saving = format!("{FAR} --bundle bundle --export export --page page");
+    assert!(audit(&*saving).ok().contains("says nothing of what was waived: BE"));
+    assert!(caveat(&room, "bundle").ends_with("waived: BE.") && caveat(&room, "export").ends_with("not proved: BE."));
+    let page = fs::read_to_string(room.path("page")).unwrap();
+    assert!(page.contains("waived: BE\",\"findings") && page.contains("\"waived\":\"WAIVED, and so not proved: BE"));
     assert!(audit("BE").out.contains("Audit FAILED"));
 
     room.reply(&item, "Leave");
@@ -60,6 +89,36 @@ fn with_nothing_left_to_prove_an_item_and_a_file_still_arrive_and_count_as_expos
         assert_eq!([&told["ok"], &told["waived"]["never"]], [&json!(false), &json!(["BE"])]);
         room.run(&send).fails(1, "nothing was sent");
     }
+}
+
+#[test]
+fn a_file_that_went_under_a_waiver_is_not_called_proved_for_going_again_without_one() {
+    let room = Newsroom::start();
+    fs::write(room.path("photo"), noise(3, 20_000)).unwrap();
+    let send = "send-file --home ana --accept-proved-content photo";
+    room.succeed(send);
+    // As a slower link would have left it.
+    let mut files = room.path("ana/uploads").read_dir().unwrap().map(|it| it.unwrap().path());
+    let record = files.find(|path| path.extension().is_some_and(|it| it == "toml")).unwrap();
+    let waived = format!("\n[waived]\nnever = [{FAR:?}]\nareas = false\nnever_twice = false\n");
+    fs::write(&record, fs::read_to_string(&record).unwrap() + &waived).unwrap();
+    for _ in 0..2 {
+        let told = room.until(send, |told| told["earlier"].is_object());
+        let facts = [&told["ok"], &told["content"], &told["earlier"]["doubt"]];
+        assert_eq!(facts, [&json!(false), &json!("not_known"), &json!("other_terms")]);
+    }
+}
+
+#[test]
+fn an_item_that_a_crash_left_sealed_to_nobody_still_owns_to_what_had_gone() {
+    let room = Newsroom::at(BESIDE_BELGIUM, "");
+    let entry =
+        room.path(&format!("ana/outbox/{}/entry.toml", room.seal(&format!("--never BE,{FAR} --anyway -m Hello"))));
+    fs::write(&entry, "begun_at = 'another'\n".to_owned() + &fs::read_to_string(&entry).unwrap()).unwrap();
+    let told = room.until("outbox --home ana", |told| told["items"][0]["state"]["is"] == "stored");
+    assert_eq!(told["items"][0]["state"]["facts"]["is_count_whole"], false);
+    let facts = &room.fetch("edna")["items"][0]["facts"];
+    assert!(facts["content"] == "waived" && facts["attempts"]["is_partial"] == true, "{facts}");
 }
 
 #[test]
@@ -115,6 +174,14 @@ fn her_page_takes_consent_for_one_item_at_a_time_and_neither_page_calls_it_prove
     });
     tab.shows("#asked-anyway", "waived Belgium");
     assert!(!tab.text("#items").contains("All content Proved"));
+
+    eventually("the live view names the waiver", || {
+        room.run(&format!("send --home ana --story {STORY} --anyway hello"));
+        let live = desk.text("body");
+        (live.contains("Waived in some: Belgium") && desk.text("#stories").contains("Waived: Belgium"))
+            .then_some(())
+            .ok_or(live)
+    });
     ana.assert_clean();
     edna.assert_clean();
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alibi_base::PublicKey;
-use alibi_proof::{Reason, Verdict};
+use alibi_proof::{Reason, Verdict, Waiver};
 use alibi_records::receipts::tree::TreeHead;
 use alibi_records::receipts::{Body, Claim, ClaimId, Context, Day, Shift, Times};
 use alibi_records::roster::Role;
@@ -53,6 +53,8 @@ pub type Byline = (Option<String>, PublicKey);
 pub struct Activity {
     /// Each story's Proved and Unproved receipts.
     pub counts: BTreeMap<Option<String>, [u64; 2]>,
+    /// What was waived for any of those.
+    pub waived: BTreeMap<Option<String>, Waiver>,
     /// Each byline's latest round trip that has times.
     pub latest: BTreeMap<Byline, (Context, Vec<u32>)>,
     /// Every record that may raise an alert, in the log's order.
@@ -102,6 +104,10 @@ impl Activity {
         if !stored.verdicts.is_empty() && has_room(&self.counts, &byline.0, MOST_STORIES) {
             let counts = self.counts.entry(byline.0.clone()).or_default();
             stored.verdicts.iter().for_each(|verdict| counts[usize::from(!verdict.is_proved())] += 1);
+            if let Some(waived) = context.session.waived.if_any() {
+                let all = self.waived.entry(byline.0.clone()).or_default();
+                *all = all.and(waived);
+            }
         }
         let latest = stored.body.claims().iter().rev().find_map(|claim| claim.measured.ok());
         if let Some(Times::Stages(timings)) = latest.filter(|_| has_room(&self.latest, &byline, MOST_CIRCUITS)) {

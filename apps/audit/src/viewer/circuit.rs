@@ -1,6 +1,6 @@
 //! What the page needs to know of a circuit.
 
-use alibi_proof::{Country, Disc, Policy, Stage, Timing};
+use alibi_proof::{Country, Disc, Policy, Stage, Timing, Waiver};
 use alibi_records::receipts::{Basis, Circuit, Limits, Link, story_key};
 use alibi_verify::Assessor;
 use serde::Serialize;
@@ -15,6 +15,7 @@ pub struct Details {
     bureau: String,
     /// The places, among the page's rules, of its own policy and of the one that the audit held it to. The limits are the latter's.
     rules: [usize; 2],
+    waived: Option<String>,
     /// Only a receipt from before 0.7.0 has her place, and only a later one the timing and the link.
     client: Option<Disc>,
     timed: Option<(Timing, Link)>,
@@ -61,6 +62,7 @@ impl Details {
             story_key: context.session.story.as_deref().map(|label| story_key(label).into()),
             bureau: context.endpoint_name.clone(),
             rules,
+            waived: context.session.waived.if_any().map(Waiver::warning),
             client: context.position(),
             timed: if let Basis::Stages { timing, link } = context.basis { Some((timing, link)) } else { None },
             endpoint: context.endpoint.disc,

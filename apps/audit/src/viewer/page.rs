@@ -183,7 +183,7 @@ impl Page {
         let data = serde_json::to_string(&Data {
             report: report.to_string(),
             passed: report.passed(),
-            outcome: report.outcome().to_lowercase(),
+            outcome: if report.passed() { report.outcome() } else { "failed".into() },
             findings: findings(report),
             audited: report.receipts(),
             proved: report.proved - report.disowned(),

@@ -254,7 +254,11 @@ impl Item {
 
     /// Whether a bureau may have any of it.
     pub fn has_left(&self) -> bool {
-        !self.sealed_to.is_empty() || self.stored_as.is_some() || self.past() != Past::Nothing
+        // A crash while it is sealed afresh leaves it sealed to nobody.
+        !self.sealed_to.is_empty()
+            || self.begun_at.is_some()
+            || self.stored_as.is_some()
+            || self.past() != Past::Nothing
     }
 
     /// Its statement as it is now. That in her own cover has the tag that it was `posted` with.

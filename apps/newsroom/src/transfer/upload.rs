@@ -108,16 +108,17 @@ impl Upload {
         let terms = (profile.policy.canonical(), profile.story.as_deref().map(story_key), &upload.service);
         let name = Hash::of("alibi record of an upload 1", &(reporter.identity.seed(), terms, &upload.manifest));
         let record = Record::open(&reporter.home, name)?;
-        match record.kept().filter(|kept| kept.waived.is_empty() || profile.anyway != Consent::None) {
-            Some(kept) => {
-                (upload.tag, upload.first_day, upload.waived) = (kept.tag, kept.first_day, kept.waived.clone())
+        let resumed = record.kept().filter(|kept| kept.waived.is_empty() || profile.anyway != Consent::None).cloned();
+        upload.record = Some((record.into(), profile.bureaus.to_string()));
+        match resumed {
+            Some(Kept { tag, first_day, waived, past, .. }) => {
+                (upload.tag, upload.first_day, upload.waived, upload.past) = (tag, first_day, waived, past)
             }
             None => {
                 upload.starts_again = released::has_begun(reporter, profile, &upload.service, &upload.manifest);
                 upload.make_tag(profile, Day::of(SystemTime::now()));
             }
         }
-        upload.record = Some((record.into(), profile.bureaus.to_string()));
         (profile.item, profile.first_day, profile.waived) = (Some(upload.tag), upload.first_day, upload.waived.clone());
         upload.begun_at().into_iter().for_each(|bureau| profile.bureaus = Bureaus::one(&bureau));
         Ok(upload)
@@ -156,10 +157,13 @@ impl Upload {
         })
     }
 
-    /// Makes it a new upload, and has the profile name that. The inbox's name for it changes too, so it takes over no stored bytes.
+    /// Gives it a new tag, and has the profile name that. The inbox's name for it changes too, so it takes over no stored bytes.
+    /// Its verdict still answers for what went before.
     pub fn make_tag(&mut self, profile: &mut Profile, first_day: Day) {
         self.waived = profile.waived.clone();
-        let origin = Origin::waiving(rand::random(), &profile.policy, self.waived.clone(), Past::Nothing, first_day);
+        let kept = self.record.as_ref().and_then(|(record, _)| record.lock().kept().cloned());
+        self.past = kept.map_or(self.past, |kept| kept.past_under(&self.waived, self.never_twice));
+        let origin = Origin::waiving(rand::random(), &profile.policy, self.waived.clone(), self.past, first_day);
         let tag = origin.tag(profile.story.as_deref());
         (self.tag, self.first_day, self.is_first) = (tag, first_day, true);
         (profile.item, profile.first_day) = (Some(tag), first_day);
@@ -186,7 +190,13 @@ impl Upload {
         let kept = record.kept().filter(|kept| kept.waived == self.waived);
         let mut bureaus = kept.map(|kept| kept.bureaus.clone()).unwrap_or_default();
         change(&mut bureaus, choice);
-        record.keep(Kept { tag: self.tag, first_day: self.first_day, waived: self.waived.clone(), bureaus })
+        record.keep(Kept {
+            tag: self.tag,
+            first_day: self.first_day,
+            waived: self.waived.clone(),
+            past: self.past,
+            bureaus,
+        })
     }
 
     /// Whether the inbox may have stored the file, although it has not said so.

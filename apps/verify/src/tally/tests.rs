@@ -63,6 +63,20 @@ fn an_audit_fails_for_a_waived_country_however_fast_the_round_trip_and_never_pas
 }
 
 #[test]
+fn a_session_that_waived_the_audits_country_fails_it_even_with_no_receipt_unless_it_sent_nothing() {
+    let mut context = context(STAGES);
+    context.session.waived = Waiver::of_all(&never("BY"));
+    let circuit = Circuits::default().add(&context).unwrap();
+    let fails = |asked, last: Body| {
+        let mut tally = Tally::new(Question { policy: Some(never(asked)), ..Question::default() });
+        tally.opening_or_closing(&circuit, &last);
+        tally.report().faults.contains_key(&Fault::Waived)
+    };
+    assert!(fails("BY", Body::Open { number: 0 }));
+    assert!(!fails("CN", Body::Open { number: 0 }) && !fails("BY", Body::Close { count: 0 }));
+}
+
+#[test]
 fn a_receipt_answers_another_policy_stage_by_stage() {
     let released = |stages: [u32; 3]| {
         let (rtt_us, stages) = (stages.iter().sum(), released::StageTimes::Three(stages));

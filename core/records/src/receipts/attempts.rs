@@ -41,7 +41,7 @@ pub enum Doubt {
     Loss,
     #[error("some of the item's receipts were pruned")]
     Pruned,
-    #[error("an attempt at the item had another policy or story")]
+    #[error("an attempt at the item had another policy, waiver or story")]
     OtherTerms,
     #[error("the log has no Proved receipt of the item")]
     NoProof,
