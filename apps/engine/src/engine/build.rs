@@ -105,6 +105,7 @@ impl Core {
             self.standby.tried(turn);
         }
         let step = self.forecast_step().or_else(|| Some(self.progress.chooser()?.next(turn.now, standpoint)))?;
+        self.reprieve(turn);
         Some(match step {
             Step::Ask(request) => Activity::Asking {
                 request: Request {
@@ -309,7 +310,7 @@ impl Core {
         let slack_us = timings.and_then(|timings| proving.timed(timings, &mut circuit.health.slack));
         if let Err(TooLate { by_us, far, queued }) = circuit.health.probed(slack_us, turn) {
             if self.profile.anyway != Consent::None && !queued {
-                self.waiving.probed(Some(proving));
+                self.waiving.probed(Some(proving), turn.now);
             }
             // One queue that holds up both of her circuits is one failure, and the last of them pays for it.
             let is_doubted =
@@ -323,7 +324,7 @@ impl Core {
         } else if circuit.role == Role::Trying && circuit.health.is_fit() {
             self.progress.chooser().into_iter().for_each(|chooser| chooser.accepted(&proving.choice));
             (self.progress.refusal, self.progress.has_arrived) = (None, true);
-            self.waiving.probed(None);
+            self.waiving.probed(None, turn.now);
             self.progress.enter(Activity::Free);
             self.progress.keep(self.waiving.waived.is_empty(), turn);
             circuit.spend_slack();

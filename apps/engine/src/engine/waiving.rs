@@ -3,33 +3,43 @@
 //! A planner's refusal says what that is. If its circuits turn out too slow, her probes' times do. The waiver then only grows,
 //! until she plans afresh: after a rest, a move or a change of policy. A session has one waiver, so each begins another.
 
+use std::time::Duration;
+
+use alibi_base::Stamp;
 use alibi_proof::{Borders, Disc, Terms, Timings, Waiver};
 use alibi_protocol::advice::{Cause, Purpose, Refusal, least_waiver};
 use alibi_records::receipts::Link;
 
-use super::state::Core;
+use super::state::{Core, Status};
 use crate::Consent;
+use crate::attempt::PATIENCE;
 use crate::routing::circuit::Proving;
 use crate::turn::Turn;
+
+/// For so long after her policy has proved too tight, each step toward a waiver begins her wait anew.
+const LONGEST_SEARCH: Duration = Duration::from_secs(45);
 
 pub struct Waiving {
     /// What circuits are planned and built under.
     pub waived: Waiver,
     /// The anchors and times of the latest probe that was late, since a circuit last passed.
     late: Option<Box<(Vec<Disc>, Timings)>>,
+    /// When the first of those was, or she first waived more.
+    seeking_since: Option<Stamp>,
     /// Whether anything can be proved by TCP.
     counts_resends: bool,
 }
 
 impl Waiving {
     pub fn new(counts_resends: bool) -> Self {
-        Self { waived: Waiver::default(), late: None, counts_resends }
+        Self { waived: Waiver::default(), late: None, seeking_since: None, counts_resends }
     }
 
     /// Takes a circuit that has failed its probes, or `None` once one has passed.
-    pub fn probed(&mut self, late: Option<&Proving>) {
+    pub fn probed(&mut self, late: Option<&Proving>, now: Stamp) {
         let anchors = |it: &Proving| Vec::from_iter(it.course.context().context().anchors().map(|anchor| anchor.disc));
         self.late = late.and_then(|it| Some(Box::new((anchors(it), it.last?))));
+        self.seeking_since = late.map(|_| self.seeking_since.unwrap_or(now));
     }
 }
 
@@ -38,7 +48,7 @@ impl Core {
     pub(super) fn waive_afresh(&mut self) {
         let waived = self.profile.waived.within(&self.profile.policy);
         let waived = self.link_refusal().and_then(|refusal| self.grown(&waived, &refusal)).unwrap_or(waived);
-        self.waiving.late = None;
+        (self.waiving.late, self.waiving.seeking_since) = (None, None);
         if std::mem::replace(&mut self.waiving.waived, waived) != self.waiving.waived {
             self.progress.memories.forget_plans();
         }
@@ -77,10 +87,25 @@ impl Core {
         tracing::debug!(cause = ?refusal.cause, parts = ?grown.as_ref().map(Waiver::parts), "refused, and may waive");
         let Some(waived) = grown else { return Some(refusal) };
         (self.waiving.waived, self.waiving.late) = (waived, None);
+        self.waiving.seeking_since.get_or_insert(turn.now);
         self.leave_all(turn);
         self.prospects.forget_refusals();
         self.progress.chooser().into_iter().for_each(|chooser| chooser.ask_for_less());
         None
+    }
+
+    /// Call it at each step toward a circuit. On a slow link, finding a waiver takes longer than all of her patience.
+    pub(super) fn reprieve(&mut self, turn: &Turn) {
+        if self.waiving.seeking_since.is_none_or(|since| since + LONGEST_SEARCH <= turn.now) {
+            return;
+        }
+        if let Status::Waiting(until) = &mut self.status {
+            *until = turn.now + PATIENCE;
+        }
+        // A retry must leave while its endpoint remembers the first try, so nothing may hold it up.
+        if self.offers.waiting.iter().all(|attempt| attempt.earlier.is_none()) {
+            self.offers.waiting.iter_mut().for_each(|attempt| attempt.since = turn.now);
+        }
     }
 
     /// The least under which the late probe would have been in time.

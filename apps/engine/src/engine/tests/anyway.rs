@@ -1,11 +1,12 @@
 //! Waiving what cannot be proved, by her choice.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use alibi_proof::{Policy, Reason, Verdict, Waiver};
 use alibi_records::receipts::ItemTag;
 
-use super::sim::Sim;
+use super::sim::{CLIENT, Sim};
 use crate::{Consent, Event, Profile, Refusal};
 
 fn policy(never: &str) -> Policy {
@@ -62,6 +63,16 @@ fn her_probes_say_what_to_waive_if_the_planner_is_too_hopeful() {
     let mut sim = start("CN PL", Waiver::default(), |_| {});
     assert!(sim.try_one().is_proved());
     assert!(signed(&sim).contains(&["CN", "PL"].map(String::from)));
+}
+
+#[test]
+fn her_first_message_outwaits_the_finding_of_a_waiver_on_a_slow_link() {
+    let mut sim = start("AU CN", Waiver::default(), |_| {});
+    sim.detour = Box::new(|from, _, _| Some(Duration::from_millis(if from == CLIENT { 300 } else { 0 })));
+    let tag = sim.offer();
+    sim.run_s(60);
+    assert_eq!(sim.history()[&tag].verdict(), Some(Verdict::Unproved(Reason::SentAnyway)));
+    assert!(!sim.events.iter().any(|(_, it)| matches!(it, Event::Blocked(_))));
 }
 
 #[test]
