@@ -128,7 +128,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_set_leaves_out_a_site_whose_reporters_another_serves() {
-        let sites = ["Lisbon, PT", "Porto, PT", "Accra, GH"].map(|name| locate(name).unwrap());
+        let sites = ["Lisbon, PT", "Madrid, ES", "Accra, GH"].map(|name| locate(name).unwrap());
         // The first two serve the same reporters.
         let ask = async |siting: &Siting| {
             let left = |site: usize| f32::from(siting.made.iter().all(|made| made.0 != siting.sites[site]));

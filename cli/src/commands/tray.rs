@@ -51,6 +51,7 @@ pub enum Task {
     Mark {
         #[command(flatten)]
         tray: TrayArgs,
+        /// The mark to give
         #[arg(value_parser = ["read", "unread", "done", "not-done"])]
         mark: String,
         /// Its id, at least the first 6 digits of that, or its folder
