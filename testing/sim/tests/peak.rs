@@ -96,8 +96,20 @@ fn known_issue_a_burst_leaves_nine_tenths_of_the_rate_in_every_five_seconds() {
 }
 
 #[test]
-fn twice_the_load_proves_more_than_before() {
-    assert!(kept("peak-double", machine(2.0)) > 1.0);
+fn twice_the_load_proves_more_than_before_in_every_five_seconds_and_holds_little_back() {
+    let report = run(&twin("peak-double"), machine(2.0));
+    println!("{:?} {:?}", report.in_time_by_second, (report.waits.held_p99_ms, report.share_of_sent));
+    let before = per_s(&report, 0..4);
+    assert!((5..=15).all(|at| per_s(&report, at..at + 5) > 0.9 * before) && per_s(&report, 15..20) > before);
+}
+
+#[test]
+fn a_start_that_overfills_the_machine_does_not_keep_it_full() {
+    let mut world = twin("peak-cold");
+    world.settings.duration_s = 45.0;
+    let [roomy, full] = [Transit::default(), machine(1.5)].map(|it| run(&world, Transit { at_once: true, ..it }));
+    println!("{:?}\n{:?}", roomy.in_time_by_second, full.in_time_by_second);
+    assert!(per_s(&full, 35..45) > 0.75 * per_s(&roomy, 35..45));
 }
 
 /// In so small a world, some clients could prove only by the relays that are gone.

@@ -16,8 +16,12 @@ use crate::turn::Turn;
 /// The time over which her usual rate is taken, and the little more.
 const USUAL_S: f32 = 16.0;
 const MORE_PER_S: f32 = 0.3;
-/// The messages that may leave together, beside a quarter of a second's, and the most that a shared queue leaves her.
-const AT_ONCE: f32 = 2.0;
+/// One that was taken over less time than this is still being learnt.
+const KNOWN_S: f32 = 8.0;
+/// She may save up so many messages and so many seconds' more, which spares one who only sends unevenly. A shared queue
+/// leaves her the third at most.
+const AT_ONCE: f32 = 3.0;
+const SAVED_S: f32 = 1.5;
 const MOST_LEFT: f32 = 1.0;
 const MOST_DEBT: f32 = 0.7;
 /// How long a message waits in a crowd, unless it is her newest.
@@ -66,13 +70,19 @@ impl Door {
         Some(share * (self.taken / self.seconds.max(1.0) + MORE_PER_S))
     }
 
+    /// What she sends into a queue says nothing of what is carried. Each stall would wear her usual rate down.
+    fn is_usual_time(&self, now: Stamp) -> bool {
+        !(self.is_queue_shared() && self.is_in_a_crowd(now) && self.seconds > KNOWN_S)
+    }
+
     fn update(&mut self, now: Stamp) {
         let seconds = now.at_least_since(self.updated).as_secs_f32();
         if seconds == 0.0 {
             return;
         }
-        self.cells = self.limit(now).map_or(AT_ONCE, |per_s| (self.cells + seconds * per_s).min(AT_ONCE + per_s / 4.0));
-        let kept = (-seconds / USUAL_S).exp();
+        self.cells =
+            self.limit(now).map_or(AT_ONCE, |per_s| (self.cells + seconds * per_s).min(AT_ONCE + per_s * SAVED_S));
+        let kept = if self.is_usual_time(now) { (-seconds / USUAL_S).exp() } else { 1.0 };
         self.seconds = if self.taken > 0.0 { self.seconds * kept + USUAL_S * (1.0 - kept) } else { 0.0 };
         (self.taken, self.updated) = (self.taken * kept, now);
     }
@@ -112,11 +122,12 @@ impl Door {
     }
 
     /// Takes a message, behind so many that wait. Returns whether it is to wait too. A lone one always waits for its turn.
-    pub fn admits(&mut self, waiting: usize, now: Stamp) -> bool {
+    /// One that is refused counts toward her usual rate too, while she has no circuit or that is still being learnt.
+    pub fn admits(&mut self, waiting: usize, has_circuit: bool, now: Stamp) -> bool {
         self.update(now);
         let is_soon = |patience| waiting == 0 || self.wait_for(1.0 + waiting as f32, now) <= patience;
         let admits = self.patience(now).is_none_or(is_soon);
-        self.taken += f32::from(admits);
+        self.taken += f32::from((admits || !has_circuit || self.seconds < KNOWN_S) && self.is_usual_time(now));
         admits
     }
 
@@ -131,6 +142,16 @@ impl Door {
         let wait = self.wait_for(1.0, turn.now);
         let ends = if self.is_in_a_crowd(turn.now) { self.heeds_until } else { self.stalled_until };
         wait < Duration::from_millis(1) || turn.reached(ends.min(turn.now + wait))
+    }
+
+    /// Takes word that so many other cells have left. In a crowd they take the place of messages, in her usual rate too.
+    pub fn spend_on_upkeep(&mut self, cells: f32, now: Stamp) {
+        if cells > 0.0 && self.is_in_a_crowd(now) {
+            self.update(now);
+            let before = self.cells;
+            self.spend(cells, now);
+            self.taken += if self.is_usual_time(now) && self.taken > 0.0 { before - self.cells } else { 0.0 };
+        }
     }
 
     /// Takes word that so many cells have left. No debt holds her up for long.
@@ -156,7 +177,7 @@ mod tests {
         let (mut waiting, mut left, mut longest) = (std::collections::VecDeque::new(), 0, Duration::ZERO);
         for ms in 1_000 * seconds.start..1_000 * seconds.end {
             let turn = &mut Turn::new(at(0) + Duration::from_millis(ms), shared);
-            if ms % (1_000 / per_s) == 0 && door.admits(waiting.len(), turn.now) {
+            if ms % (1_000 / per_s) == 0 && door.admits(waiting.len(), true, turn.now) {
                 waiting.push_back(turn.now);
             }
             while let Some(since) = waiting.pop_front_if(|_| door.allows(turn)) {
@@ -198,7 +219,7 @@ mod tests {
     #[test]
     fn a_lone_message_waits_for_its_turn_under_any_advice() {
         let mut door = door(1, Some(0.01), true);
-        assert!(offer(&mut door, 1, 30..70).0 > 4 && door.admits(0, at(70)) && !door.admits(3, at(70)));
+        assert!(offer(&mut door, 1, 30..70).0 > 4 && door.admits(0, true, at(70)) && !door.admits(3, true, at(70)));
     }
 
     #[test]

@@ -318,7 +318,10 @@ impl Core {
     /// Probes the circuits that are not fit, gives up dead ones, and leaves those whose anchors the snapshot contradicts.
     pub(super) fn check_circuits(&mut self, turn: &mut Turn) {
         self.pass_by_handshake(turn);
-        if !self.traffic.sits_out_a_queue(turn) {
+        // A crowd's queue is on the standby too.
+        let is_only_late =
+            self.circuits.with_role(Role::Active).is_some_and(|it| it.health.is_late() && !it.health.is_silent());
+        if !(self.traffic.sits_out_a_queue(turn) || is_only_late && self.traffic.door.is_in_a_crowd(turn.now)) {
             standby::mind(&mut self.circuits, turn);
         }
         // The standby comes first, or a dead circuit's probes could use up all that she allows herself.

@@ -42,6 +42,8 @@ const CELLS_A_RUN: u32 = 100;
 const PROMPT: (Duration, usize) = (Duration::from_millis(50), 2);
 /// After a queue packets are scarce, so a run may leave this much later, and she may be told this much later. See `journal/riding.md`.
 const THRIFT: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(1_200)];
+/// The same for Unproved round trips and all-clears, which a crowd's queue gives everybody at once.
+const THRIFT_IN_A_CROWD: [Duration; 2] = [Duration::from_secs(2), Duration::from_millis(3_200)];
 /// So many runs of Unproved round trips fit one cell, and count as one run.
 const RUNS_A_CELL: usize = 6;
 /// How long saving is expected to take, until it has been timed.
@@ -365,9 +367,14 @@ impl Outbox {
         }
         let (ride, now) = (circuit.ride(turn.now), turn.now);
         let is_unhurried = (self.rhythm.sends_on(now) || traffic.door.is_in_a_crowd(now)) && self.stalls == 0;
-        let thrift = if traffic.is_thrifty(now) { THRIFT } else { [Duration::ZERO; 2] };
+        let (is_thrifty, is_in_a_crowd) = (traffic.is_thrifty(now), traffic.door.is_in_a_crowd(now));
+        let thrift = |signed: &Signed| match is_thrifty {
+            true if is_in_a_crowd && signed.marks.iter().all(|mark| mark.counted) => THRIFT_IN_A_CROWD,
+            true => THRIFT,
+            false => [Duration::ZERO; 2],
+        };
         let leisure = |signed: &Signed| signed.leisure.filter(|_| is_unhurried);
-        let leaves_by = |it: &Signed| leisure(it).map_or(now.max(it.shares_until), |it| it.leaves_by + thrift[0]);
+        let leaves_by = |it: &Signed| leisure(it).map_or(now.max(it.shares_until), |its| its.leaves_by + thrift(it)[0]);
         let window = Window::until(self.queued.iter().map(leaves_by).min().unwrap_or(now));
         if !window.is_due(ride, turn) {
             return;
@@ -386,7 +393,7 @@ impl Outbox {
             let is_known = [circuit.carried, carried.replace(sealed.hash())].contains(&Some(sealed.hash()));
             let arrives = now + wait / 2 + circuit.rtt();
             let notice_within = leisure(&signed)
-                .map_or(Duration::ZERO, |it| (it.told_by + thrift[1]).at_least_since(arrives).max(LEEWAY));
+                .map_or(Duration::ZERO, |it| (it.told_by + thrift(&signed)[1]).at_least_since(arrives).max(LEEWAY));
             let claims = Claims {
                 context: (!is_known).then(|| Box::new(sealed.context().clone())),
                 run: signed.claim.run().clone(),

@@ -33,7 +33,8 @@ impl Core {
         self.streams.offered(&offer.request, now);
         let is_message = matches!(offer.request, Request::Message { .. });
         let messages = self.offers.waiting.partition_point(|it| !it.is_bulk());
-        let is_excess = is_message && !self.traffic.door.admits(messages, now);
+        let is_excess =
+            is_message && !self.traffic.door.admits(messages, self.circuits.in_role(Role::Active).is_some(), now);
         let cause = match &self.status {
             _ if self.phase != Phase::Open => Refusal::Closed,
             // Streams keep to their window.

@@ -48,7 +48,14 @@ impl Core {
     /// Decides all that there is to decide. No packet leaves.
     pub fn advance(&mut self, now: Stamp, shared: &mut DriverState) {
         let turn = &mut Turn::new(now, shared);
-        self.circuits.iter_mut().for_each(|circuit| circuit.wire.tick(now));
+        for circuit in self.circuits.iter_mut() {
+            if !circuit.wire.is_open()
+                && (now < self.traffic.queues.queued_until() || self.dialer.may_meet_queues(circuit.link()))
+            {
+                circuit.wire.expect_late_welcome(now);
+            }
+            circuit.wire.tick(now);
+        }
         // Until she has a circuit that proves, she cannot tell a queue herself. Setting one up would only add to it, and fail.
         if self.traffic.door.take_news_of_a_queue() && self.circuits.in_role(Role::Active).is_none() {
             self.traffic.met_shared_queue(turn);

@@ -458,6 +458,10 @@ impl Dialer {
         self.lanes.iter().any(|lane| lane.roll_call.has_had_directions(turn)).then(|| cause.clone().into())
     }
 
+    pub fn may_meet_queues(&self, link: Link) -> bool {
+        self.lanes[link as usize].roll_call.may_meet_queues()
+    }
+
     /// Whether any volunteer answered at once, since a circuit was last open.
     pub fn had_quick_answer(&self) -> bool {
         self.lanes.iter().any(|lane| lane.roll_call.was_quick)

@@ -151,6 +151,11 @@ impl RollCall {
         self.calls == 0 || self.prompt.contains(&true)
     }
 
+    /// Whether answers come late, or have yet to come and still may.
+    pub fn may_meet_queues(&self) -> bool {
+        !self.is_clear() && self.unanswered < AWAITED as u32
+    }
+
     /// Whether it has gone on for long enough that silence means anything.
     pub fn has_tried(&self, now: Stamp) -> bool {
         self.first_at.is_some_and(|at| at + FAIR_TRY <= now)

@@ -19,6 +19,8 @@ use crate::{Binding, Outgoing, Purpose, SendError, control, early, keys, stampin
 
 /// What each attempt allows, beside the way, for the handshakes on ever busier machines.
 const SLACKS_MS: [u64; 3] = [60, 140, 300];
+/// A circuit that a queue holds up for longer is of no use.
+const LONGEST_PATIENCE: Duration = Duration::from_millis(4_500);
 
 /// A welcome, and when the create and its answer passed each landmark.
 pub struct Welcomed {
@@ -106,6 +108,14 @@ impl Builder {
             overtakers: early::Overtakers::default(),
         };
         Ok((builder, Onward::new(route.hops[0].address, secrets[0])))
+    }
+
+    /// Puts off the next repeat, or the giving up, for a little while. One that has waited too long is not repeated again.
+    pub fn be_patient(&mut self, now: Stamp) {
+        if self.attempts > 0 && self.due <= now {
+            self.due = (now + self.patience / 2).min(self.started + LONGEST_PATIENCE);
+            self.slacks_ms = if self.due <= now { &[] } else { self.slacks_ms };
+        }
     }
 
     /// The RTT that an answer at this time suggests. It may be to any attempt.

@@ -286,6 +286,13 @@ impl ClientCircuit {
         if self.is_over() { Err(SendError::NotOpen) } else { self.outbound.push(message, deadline) }
     }
 
+    /// Takes word, before a tick, that a queue would explain why its create is unanswered. A repeat would only add to that.
+    pub fn expect_late_welcome(&mut self, now: Stamp) {
+        if let State::Building(builder) = &mut self.state {
+            builder.be_patient(now);
+        }
+    }
+
     /// Whether control messages could still follow its create at once.
     pub fn takes_early(&self) -> bool {
         matches!(&self.state, State::Building(builder) if builder.takes_early())
