@@ -265,6 +265,11 @@ fn small_shifts_in_delay_get_no_message_refused_of_one_that_has_sped_up() {
 }
 
 #[test]
+fn small_shifts_in_delay_get_few_messages_refused_on_a_link_with_jitter() {
+    assert!(refused_for_shifts(Duration::from_millis(2), 490..550) < 0.05);
+}
+
+#[test]
 fn behind_a_queue_at_every_hop_she_asks_after_her_message_by_pings_alone() {
     for seed in 500..510 {
         let mut sim = working(seed);
