@@ -43,7 +43,7 @@ impl Core {
             // Neither this nor one behind another that is held needs a turn. A burst's turns would take much of the machine.
             _ if is_excess => Cause::Busy.into(),
             _ => {
-                let is_held = self.traffic.door.is_in_a_crowd(now)
+                let is_held = (self.traffic.expects_queues(now) || self.traffic.budget.is_unheard())
                     && self.offers.waiting.front().is_some_and(Attempt::is_message);
                 shared.offers += 1;
                 self.offers.wait_again(Attempt {
