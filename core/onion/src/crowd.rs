@@ -28,7 +28,6 @@ const QUEUED_PART: f32 = 0.3;
 const LATELY_S: f32 = 0.3;
 const RATE_S: f32 = 0.5;
 const USUAL_S: f32 = 8.0;
-const HELD_DOWN_S: f32 = 40.0;
 /// A queue takes the share down to this at once. It then stays for the time that clients take to hear of it.
 const FIRST_SHARE: f32 = 1.0;
 const SETTLING_S: f32 = 1.5;
@@ -38,8 +37,6 @@ const SHARE_UNIT: f32 = 1.0 / 64.0;
 /// How fast it grows each second while no vote is late, and how much faster for each second that the network has been clear.
 const GROWTH: f32 = 0.012;
 const HASTE: f32 = 0.002;
-/// How much faster it grows while next to none are.
-const ROOMY: f32 = 0.06;
 /// How fast it falls at most.
 const FALL: f32 = 0.06;
 /// How fast it grows for each part of the usual rate that is unused, once a queue has been gone for so long.
@@ -190,14 +187,7 @@ impl Crowd {
         follow(&mut self.rate, cells as f32 / seconds, seconds, RATE_S);
         // Slight delays may have nothing to do with the load, so they must not wear the usual rate down.
         if self.late < LATE_PART || is_queued || self.limit.is_none() {
-            // Nor must the limit itself, or the lull after a queue.
-            let is_held_down = self.limit.is_some() && !is_queued && self.rate < self.usual_rate;
-            follow(
-                &mut self.usual_rate,
-                cells as f32 / seconds,
-                seconds,
-                if is_held_down { HELD_DOWN_S } else { USUAL_S },
-            );
+            follow(&mut self.usual_rate, cells as f32 / seconds, seconds, USUAL_S);
         }
         if stands && self.limit.as_ref().is_none_or(|limit| limit.share > FIRST_SHARE) {
             self.limit = Some(Limit { share: FIRST_SHARE, age_s: 0.0, clear_s: 0.0 });
@@ -207,7 +197,7 @@ impl Crowd {
         (limit.age_s, limit.clear_s) =
             (limit.age_s + seconds, if excess < 0.0 { limit.clear_s + seconds } else { 0.0 });
         let steering = match excess {
-            ..0.0 => -excess * (GROWTH + HASTE * limit.clear_s) + ROOMY * excess.powi(4),
+            ..0.0 => -excess * (GROWTH + HASTE * limit.clear_s),
             _ if limit.age_s < SETTLING_S => 0.0,
             _ => -FALL * (excess / 2.0).min(1.0),
         };

@@ -16,12 +16,8 @@ use crate::turn::Turn;
 /// The time over which her usual rate is taken, and the little more.
 const USUAL_S: f32 = 16.0;
 const MORE_PER_S: f32 = 0.3;
-/// One that was taken over less time than this is still being learnt.
-const KNOWN_S: f32 = 8.0;
-/// She may save up so many messages and so many seconds' more, which spares one who only sends unevenly. A shared queue
-/// leaves her the third at most.
-const AT_ONCE: f32 = 3.0;
-const SAVED_S: f32 = 1.5;
+/// The messages that may leave together, beside a quarter of a second's, and the most that a shared queue leaves her.
+const AT_ONCE: f32 = 2.0;
 const MOST_LEFT: f32 = 1.0;
 const MOST_DEBT: f32 = 0.7;
 /// How long a message waits in a crowd, unless it is her newest.
@@ -70,19 +66,13 @@ impl Door {
         Some(share * (self.taken / self.seconds.max(1.0) + MORE_PER_S))
     }
 
-    /// What she sends into a queue says nothing of what is carried. Each stall would wear her usual rate down.
-    fn is_usual_time(&self, now: Stamp) -> bool {
-        !(self.is_queue_shared() && self.is_in_a_crowd(now) && self.seconds > KNOWN_S)
-    }
-
     fn update(&mut self, now: Stamp) {
         let seconds = now.at_least_since(self.updated).as_secs_f32();
         if seconds == 0.0 {
             return;
         }
-        self.cells =
-            self.limit(now).map_or(AT_ONCE, |per_s| (self.cells + seconds * per_s).min(AT_ONCE + per_s * SAVED_S));
-        let kept = if self.is_usual_time(now) { (-seconds / USUAL_S).exp() } else { 1.0 };
+        self.cells = self.limit(now).map_or(AT_ONCE, |per_s| (self.cells + seconds * per_s).min(AT_ONCE + per_s / 4.0));
+        let kept = (-seconds / USUAL_S).exp();
         self.seconds = if self.taken > 0.0 { self.seconds * kept + USUAL_S * (1.0 - kept) } else { 0.0 };
         (self.taken, self.updated) = (self.taken * kept, now);
     }
@@ -127,7 +117,7 @@ impl Door {
         self.update(now);
         let is_soon = |patience| waiting == 0 || self.wait_for(1.0 + waiting as f32, now) <= patience;
         let admits = self.patience(now).is_none_or(is_soon);
-        self.taken += f32::from((admits || !has_circuit || self.seconds < KNOWN_S) && self.is_usual_time(now));
+        self.taken += f32::from(admits || !has_circuit || self.seconds < USUAL_S / 2.0);
         admits
     }
 
@@ -142,16 +132,6 @@ impl Door {
         let wait = self.wait_for(1.0, turn.now);
         let ends = if self.is_in_a_crowd(turn.now) { self.heeds_until } else { self.stalled_until };
         wait < Duration::from_millis(1) || turn.reached(ends.min(turn.now + wait))
-    }
-
-    /// Takes word that so many other cells have left. In a crowd they take the place of messages, in her usual rate too.
-    pub fn spend_on_upkeep(&mut self, cells: f32, now: Stamp) {
-        if cells > 0.0 && self.is_in_a_crowd(now) {
-            self.update(now);
-            let before = self.cells;
-            self.spend(cells, now);
-            self.taken += if self.is_usual_time(now) && self.taken > 0.0 { before - self.cells } else { 0.0 };
-        }
     }
 
     /// Takes word that so many cells have left. No debt holds her up for long.

@@ -79,8 +79,12 @@ impl Traffic {
         self.budget.met_queue(time, turn);
     }
 
+    /// In a crowd, all else that she sends takes the place of messages.
     pub fn end_turn(&mut self, now: Stamp) {
-        self.door.spend_on_upkeep(self.budget.take_sent(), now);
+        let sent = self.budget.take_sent();
+        if self.door.is_in_a_crowd(now) {
+            self.door.spend(sent, now);
+        }
     }
 
     /// Whether she waits for a crowd's queue to drain, which is on all her circuits. If so, there will be a turn when it has.
