@@ -17,6 +17,8 @@ use serde::{Deserialize, Serialize};
 const DRIFT_PART: u32 = 2_000;
 /// A delay under this that so many votes in a row have had is their route's.
 const SHIFT: (u32, u8) = (100_000, 3);
+/// A full network goes on delivering. So if no cell at all comes for this long, those that then come late met a stall.
+const SILENCE: Duration = Duration::from_millis(200);
 /// A poll closes once it is this old and has so many votes. Each circuit has one.
 const QUORUMS: [(Duration, u32); 2] = [(Duration::from_millis(100), 12), (Duration::from_millis(700), 4)];
 /// A poll that lacks its quorum for this long shows that there is no crowd.
@@ -133,6 +135,9 @@ struct Poll {
 /// What all of an endpoint's circuits show.
 #[derive(Default)]
 pub(crate) struct Crowd {
+    /// When the latest cell came, and when the latest silence began and ended.
+    heard: Stamp,
+    silence: [Stamp; 2],
     poll: Poll,
     /// The part of the votes that were late, lately.
     late: f32,
@@ -159,9 +164,14 @@ fn follow(mean: &mut f32, value: f32, seconds: f32, over_s: f32) {
 
 impl Crowd {
     pub fn hear(&mut self, voter: &mut Voter, Sent { at_us, tolerance }: Sent, now: Stamp) {
+        if self.heard + SILENCE < now {
+            self.silence = [self.heard, now];
+        }
+        self.heard = self.heard.max(now);
+        let delay_us = voter.delay_us(at_us, now).filter(|&delay_us| !self.was_stalled(delay_us, now));
         let poll = &mut self.poll;
         poll.cells += 1;
-        if let Some(delay_us) = voter.delay_us(at_us, now)
+        if let Some(delay_us) = delay_us
             && voter.poll.replace(poll.number) != Some(poll.number)
         {
             let is_late = voter.is_late(delay_us, tolerance.jitter_us.into());
@@ -177,6 +187,13 @@ impl Crowd {
             let [late, queued] = [late, queued].map(|count| if has_quorum { count as f32 / votes as f32 } else { 0.0 });
             self.count(cells, late, queued > QUEUED_PART, age.as_secs_f32());
         }
+    }
+
+    /// Whether the latest silence covers over half of a delay that ends now.
+    fn was_stalled(&self, delay_us: u32, now: Stamp) -> bool {
+        let delay = Duration::from_micros(delay_us.into());
+        let [began, ended] = self.silence.map(|then| now.at_least_since(then).min(delay));
+        began.saturating_sub(ended) > delay / 2
     }
 
     fn count(&mut self, cells: u32, late: f32, is_queued: bool, seconds: f32) {
@@ -272,6 +289,14 @@ mod tests {
     fn a_stall_and_delays_that_endanger_no_proof_begin_no_limit() {
         let mut scene = Scene::new(300);
         assert_eq!([scene.run(0.04, |_| 15_000..90_000), scene.run(20.0, |_| 0..9_000)], [None; 2]);
+    }
+
+    #[test]
+    fn cells_that_a_silence_held_up_show_no_queue() {
+        let mut scene = Scene::new(300);
+        scene.now = scene.now + Duration::from_millis(1_500);
+        assert_eq!(scene.run(0.35, |_| 1_000_000..1_500_000), None);
+        assert!(!scene.crowd.advice().is_queued && scene.run(2.0, |_| 15_000..90_000).is_some());
     }
 
     #[test]
