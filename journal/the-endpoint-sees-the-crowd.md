@@ -40,6 +40,8 @@ Rates are in time, over a calm day's. Each is one run, on seeds that were tuned 
 
 Excusing one late message from its probe, and a late probe from counting, were not measured alone. My first form of the excuse left out sessions with a count of their own, and so did nothing: every client of these worlds has one.
 
+A stall at first passed for a crowd, and two fault tests had messages refused after one. Now a cell has no vote if a silence of the whole endpoint covers half its delay.
+
 The amplifier is repair. A queue of 10 ms halved the payload and tripled all other cells, and after a burst's onset about 45% of the cells of three seconds were probes, claims and set-up.
 
 ## The start
