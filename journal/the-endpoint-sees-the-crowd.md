@@ -36,7 +36,7 @@ Rates are in time, over a calm day's. Each is one run, on seeds that were tuned 
 | **Spoiled claims and all-clears wait 2 s for a ride** | 0.72, 0.74, 0.61 | 0.77, 0.85, 0.66 | |
 | A message in place of the all-clear's probe | 0.73, 0.75, 0.59 | 0.72, 0.74, 0.61 | Dropped |
 | Holding a message 1 s, in place of 0.5 | 0.73, 0.75, 0.59 | 0.78, 0.74, 0.59 | Dropped |
-| A standing limit of 1.3 times her usual rate, on a calm day too | 0.80, 0.70, 0.70 | 0.80, 0.77, 0.68 | Dropped. See below. |
+| A standing limit of 1.3 times her usual rate, on a calm day too | 0.76, 0.79, 0.69 | 0.80, 0.89, 0.76 | Dropped, since it gained nothing at full size |
 
 Excusing one late message from its probe, and a late probe from counting, were not measured alone. My first form of the excuse left out sessions with a count of their own, and so did nothing: every client of these worlds has one.
 
@@ -71,7 +71,7 @@ Seed 4127, one run each, on a steady host. The first column is from [before](whe
 The host took 1.9 cores in the second column's run of twice the load.
 
 - **The bolder form was dropped.** It gained three or four points under simulated stalls, and nothing else showed there. At full size it kept the Earth full, and tipped it every few seconds.
-- **A standing limit does not help**, and I had not expected it to. Half the load is from clients who send under three a second. Any bucket that spares their chance clusters lets their first messages of a burst through.
+- **A standing limit helped only in the simulator**, and it holds back a lone sender who speeds up. Half the load is from clients who send under three a second. Any bucket that spares their chance clusters lets their first messages of a burst through.
 - **Why the onset is worse than in the simulator** was not traced. The clients' threads took 6.5 cores over the minute of a burst, so they are likely full in it, and the endpoint cannot see a wait on the way back.
 
 Three sittings on borrowed machines were on hosts that took 3 to 17 of the 32 cores. With 2.9 taken, a burst met a limit that was already in force, and the rate held through it: 14,900 before, and 12,500 and 17,200 in it.
