@@ -179,6 +179,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [A crowd at the log](a-crowd-at-the-log.md)
 - [One budget](one-budget.md)
 - [The survey's budget](the-surveys-budget.md)
+- [The endpoint sees the crowd](the-endpoint-sees-the-crowd.md)
 
 ## Speed and scale
 
