@@ -790,7 +790,7 @@ kills, pauses, cuts, wipes and rollbacks of replicas, instances and clients.
 | † Waivers, four changes of keys and four hand-overs, under those faults | 8161 | 127 faults, 295 commands, 3,466 receipts. All 19 rules held. |
 | † The lab, with the judge and `lab_run.py`: `hostile` in a crowd, with uploads and with waivers; `flicker`, `stages`, `surge-3x`, `clients`, `peak-double` | 8101 to 8108 | 108,462 sent; 1,576 detoured, none Proved |
 | † Crowds, uploads and waivers in the simulator | 8201 to 8203 | 137,312 sent; 1,967 detoured, none Proved; 285 rests |
-| The black box with restores, and with three instances | 8121, 8126 | 1,173 sends Proved and saved |
+| The black box with restores, with three instances and on old disks; `cut_short.py` | 8121, 8126, 8127 | 1,908 sends Proved and saved |
 | `stored.py`, `keeping.py`, `two_keys.py`, `streams.py` | 8122 to 8125 | Called stored 116 times; 2,047 receipts pruned; 119 items; 5,666 connections whole and 10 reset |
 
 The cores were starved, so the lab's crowds were real overloads: in the first, 99% of offers were refused. These runs say nothing of rates.
