@@ -472,17 +472,20 @@ fn after_stalls(case: Case, between_ms: u64) -> Bulk {
 
 #[test]
 fn it_recovers_from_an_endpoint_that_has_stalled_again_and_again() {
+    let mut waited = Vec::new();
     for (timing, seed) in TIMINGS.into_iter().flat_map(|timing| (0..3).map(move |seed| (timing, seed))) {
         let mut bulk = after_stalls(Case { timing, seed, ..link(20.0) }, [50, 200, 600][seed as usize]);
         // If no circuit has served for long, her back-off or her pause may outlast this. The pace gets 2 s from its end.
         bulk.run(Duration::from_secs(7));
         if bulk.run(Duration::from_secs(1)).bytes == 0 {
             assert!((0..40).any(|_| bulk.run(Duration::from_secs(1)).bytes > 0), "{timing:?}, seed {seed}");
+            waited.push((timing, seed));
         }
         bulk.run(Duration::from_secs(2));
         let (goodput, _) = bulk.measure(3);
         assert!(goodput > 0.7, "{timing:?}, seed {seed}: {goodput}");
     }
+    assert!(waited.len() <= 2, "only a few may outlast ten seconds: {waited:?}");
 }
 
 #[test]
