@@ -823,3 +823,28 @@ Both were read against their designs. Neither reports a breach that is none, and
 - The last rest is counted from those that the client announces. One that probed and announced none would never be stopped.
 - Pieces in doubt, the stop to the endpoint and TCP's reset are left to the engine's tests.
 - The exception for waivers is as narrow as P6's. But nothing asks whether a waiver was needed, so a client that waived everything would keep every promise.
+
+### The repeat, on the final code
+
+On `4c7a717f`, **no rule broke**. Both findings are mended: that file is now NOT KNOWN and exits 1, and six of six commands get through the slow link.
+
+| Run | Seeds | Size |
+|---|---|---|
+| † Every command, over five sites | 8351 | 103 faults, 616 commands, 3,312 receipts; 93 rules |
+| † Waivers, two changes of keys and three hand-overs | 8361 | 88 faults, 248 commands, 3,509 receipts |
+| † The lab: `hostile` in a crowd, with uploads and with waivers | 8301 to 8303 | 55,491 sent; 1,282 detoured, none Proved |
+| The black box with restores, `stored.py`, `keeping.py` | 8321 to 8323 | 458 sends Proved and saved; called stored 295 times; 408 receipts pruned |
+
+The same seeds had run one commit earlier, on `a16ebbed`, and four of those runs failed. They ran again for the new commit, with fewer at once, so the passes do not explain the failures.
+
+| Failure | What the record shows |
+|---|---|
+| The lab counted 7,864 receipts as lost, since it could not read the log back. `keeping.py` could make no backup. A third network never became healthy. | In the first two the witnesses gave no answer, and all three fell in the same two minutes. A stall of the shared disk is the likely cause, and was not shown. The lab's disks were gone, so its receipts could not be looked for. |
+| Every command: a posted item did not reach the editors. | It was stored 68 s after their last fetch, so that run cannot tell. |
+| The same run: `send-file` exited 0 with an earlier attempt unclosed. | It had `--accept-proved-content`, under which the manual allows that. That checker still has the older rule. |
+
+Of the looser tests, random loss has its limit for each run again, and small shifts have a passing test. Two stay looser.
+The test of an endpoint's stalls was wrong: by its author's count the old pace failed it on 21 of 30 sets of seeds. Now at most two of its six cases may outlast 10 s.
+The hold of 25 ms in an overload became 0.5 s at the door and a p99 of 4 s in the simulator, by design.
+
+Not checked: full scale, a release build, power loss, `routes.py`, upgrades, Windows and macOS, the web exit, editors over TCP, and the `churn` and `rewind` worlds. The endpoint's batched turns ran only in the first check, and were then removed.
