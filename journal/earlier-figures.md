@@ -393,3 +393,53 @@ These are from one run of `tools/bench-newsroom 1000 1`, with a development buil
 
 Where `send-file` took 18 s for 1 GB, posting it through the page took 23 s as one file, and 25 s as 10,000. The program used about 100 MB of memory.
 The browser must first hand over every byte, so on a link of over about 30 MB/s, use `alibi post`. These figures are from one run of a development build, on four busy cores.
+
+## The peak hour, before endpoints advised
+
+**A cold start and a lost site no longer stop the network. A burst, or twice the load, still costs two thirds of the rate for a while.**
+
+```sh
+bench/peak.py calm --seed 9271 --relays tor-relays.csv --duration-s 20
+bench/peak.py cold --seed 9271 --relays tor-relays.csv --pings DIR --duration-s 50
+```
+
+Each offers about 33,300 round trips a second in [a `peak` world](../docs/worlds.md#built-in-worlds), with Tor's sites and bandwidths. The figures are of offers that were Proved and saved within 4 s.
+For 0.8.0 (`20c77ad1`), add `--alibi OLD --written-by NEW`. It lacks that count, so the script estimates it for both from 3% of the clients.
+All runs are of early builds of 0.9.0, on 32 cores and without link-time optimisation, with seeds that nothing was tuned on. None broke a promise.
+
+On a calm day `27a68fba` and 0.8.0 ran in turn. The scored time begins 30 s after the load, when 0.8.0 had not yet got over the clients' start. The host took some CPU from its first run.
+
+| A calm day | 0.8.0 | Early 0.9.0 |
+|---|---|---|
+| In time a second | 420; 6,392; 16,902 | 22,569; 22,712; 22,613 |
+| In the worst 5 s | 85; 4,985; 11,480 | 22,157; 22,250; 22,144 |
+| Of those sent, in % | 63.5; 78.5; 94.9 | 99.1; 99.2; 99.0 |
+| Reply overhead in s at p99 | 20.3; 12.1; 6.6 | **2.5; 2.2; 1.3** |
+| Reply to saved in s at p99 | 13.7; 15.3; 3.8 | 2.0; 2.0; 2.0 |
+| CPU for each round trip sent, in µs | 16,945; 2,194; 1,013 | **729; 705; 760** |
+
+Three more calm runs of `79e53009`, on that seed, had **5,003**, 22,843 and 23,199. The host withheld about two cores during the first.
+Each build ran in its own lab. That of 0.9.0 also reads each role's waits, and its judge knows [rests](../docs/circuits.md#spoiled-pieces), which these worlds do not have.
+
+In a cold start the clients start over 19 s, and the load begins at most 20 s later. `--at-once` leaves out both waits, and was not run.
+These are three runs of `79e53009`, which did not alternate with 0.8.0. On [another seed and day](cold-start.md#what-is-left), 0.8.0 had 8, 3 and 4 a second in time.
+
+| A cold start | Aim | Three runs |
+|---|---|---|
+| In time a second | | 13,967; 15,789; 15,062 |
+| From 25 to 30 s | 90% of the steady rate | 15,773; 16,828; 16,509 |
+| In the last 20 s | **About 20,500**, as in the simulator | **17,194; 17,551; 17,388** |
+| Reply to saved in s at p99 | | 3.2; 3.1; 3.2 |
+
+The other rows are one run each of that build, with seed 9313 and no run of 0.8.0. A calm day there had 23,928 a second.
+
+| Row | Aim | In time a second | In the worst 5 s | Held at p99, in s |
+|---|---|---|---|---|
+| `site` | 90% of the rate before | 24,309 before | 22,406 | 1.3 |
+| `echo` | As on a calm day | **20,653** | **18,573** | 4.4 |
+| `burst` | 90% of the rate before | 24,567 before | **8,163** | 9.7 |
+| `double` | 46,000, and steady | **34,943** in the best 5 s | **9,457** | 7.8 |
+| `deaths`, at a tenth of the size | Held for 0.3 s | 2,186 before | 2,087 | **0.4** |
+
+On that calm day a Proved round trip took **615 µs** of the product's CPU, against an aim of 350, and 12.8 packets. The cooperative's nodes took 2.7 cores for each 10,000 a second.
+[The journal](where-the-time-goes.md) says where the time goes.

@@ -73,3 +73,28 @@ The best 5 s at twice the load had 34,943, which is 37% of the machine's limit.
 Giving each client thread a core of its own, in the middle of one calm run, cut their waiting from 3.0 threads to 0.8. The rate rose by 3% meanwhile, and did not fall when they were freed again, so that was not kept.
 
 In one calm run of `79e53009` on seed 9271 the host withheld about 2 of the 32 cores over the sitting, and only 5,003 a second were in time. Its other two had 22,843 and 23,199.
+
+## With the endpoints' advice
+
+A build with [the crowd's control](the-endpoint-sees-the-crowd.md) and [the cheaper engine](the-clients-cost.md), just before stalls were told from queues. Seed 9437, which nothing was tuned on, one run each. The host took 0.1 cores at most.
+
+| | Calm | A burst | Twice the load |
+|---|---|---|---|
+| In time a second, and in the worst 5 s | 23,591; 23,229 | 21,517; 6,490 | 27,196; 14,269 |
+| Held before it leaves, in ms: half, 90%, 99% | 0.3; 49; 607 | 0.4; 494; 3,286 | 118; 493; 1,966 |
+| On its way | 119; 261; 977 | 111; 250; 889 | 107; 243; 921 |
+| Reply to saved | 1,501; 3,112; 3,225 | 1,410; 2,752; 3,225 | 1,279; 2,333; 3,213 |
+| A client's first offer to her first receipt, in s: half, 90%, the last | 2.6; 15; 49 | 1.4; 8; 60 | 1.3; 9; 47 |
+| Cores computing, in the kernel, and threads waiting: clients | 3.6; 0.9; 2 | 5.0; 1.5; 12 | 4.7; 1.3; 6 |
+| Endpoints | 2.6; 2.1; 6 | 2.7; 1.9; 15 | 2.7; 2.3; 11 |
+| Relays | 2.5; 3.0; 7 | 2.4; 3.1; 14 | 2.5; 3.4; 16 |
+| Planners | 0.6; 0.1; 1 | 0.7; 0.1; 2 | 0.6; 0.1; 1 |
+| The log | 0.8; 0.2; 1 | 0.8; 0.2; 2 | 0.9; 0.2; 2 |
+| The lab and its Earth | 3.2; 7.0; 7 | 3.2; 6.9; 9 | 3.2; 6.6; 8 |
+| Cores that polled for nothing, and were idle | 2.5; 4.3 | 2.6; 2.8 | 1.8; 2.6 |
+| The product's µs, and packets, for a Proved one | 711; 12.6 | 854; 15.3 | 699; 14.3 |
+
+- **Twice the load now settles,** at 28,500 to 34,300 after its first 5 s. Both sides of the machine are then nearly full, so more needs [cheaper hops](fetching-ahead.md#what-stands-in-the-way) or fewer.
+- **The onset is what is left.** In a burst the clients' threads take the most, and the endpoint cannot see their wait.
+- **The engine's gain does not show.** Clients cost 189 µs here, and 158 to 195 before, on other days and hosts. No runs alternated.
+- **Receipts on a calm day take 3.2 s at p99, where they took 2.0.** Over a tenth are that slow. The likely cause is that the limit from the clients' start is still in force, and their claims gather longer. That was not traced.
