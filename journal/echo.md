@@ -57,3 +57,8 @@ A slow download is still dear: each reply cell needs its own question, unless th
 
 A snapshot of a running client that is resumed twice uses its nonces twice, and the two copies' orders of events are not one order. I considered having each question carry a digest of the cells heard.
 It would not help, since a repeated nonce already lets the entry alter cells.
+
+## Stamps that wrap
+
+A stamp has 32 bits and wraps after 71 minutes, but an answer's clock has 64. Every stamp of a round trip is made between its first cue and its last answer,
+and a round trip has no time if those two are over 30 s apart. A list of holds is echoed as a reply cell is, so that this covers its stamps too.

@@ -14,3 +14,12 @@ An overflow planted in a stream's offsets was found in 54,000 runs. In the real 
 rest until places became their own target, to 5.8 million for registrations. That is a short search: edges were still
 being added in the largest targets. Two real faults came instead from typing as a user would:
 `China & Russia` included Andorra, whose code is `AND`, and a message that a service had read was called `not delivered`.
+
+## What is not fuzzed
+
+| Input | Why | Checked by |
+|---|---|---|
+| Replicas' files and backups | A fuzzer cannot pass their checksums | Tests that flip or cut at every byte, in `replica` |
+| The log's saved state and Raft's messages | Only the cooperative's own keys can send them | Seeded mutation of the state in `log`; size limits in `rpc` |
+| QUIC, TLS, SOCKS5, HTTP for metrics | They are libraries' | Those libraries |
+| Lab worlds | No node reads them | Tests of bad folders in `world` |

@@ -87,3 +87,9 @@ in a simulated run, and neither the judge nor a second checker with exact fracti
 
 A world with stopping clocks is of use only if it would show a landmark that is wrongly trusted. With every landmark of `stages` declared steady, though a quarter kept stopping their clocks, the judge objected to 85 of 10,319 round trips
 from real processes, each with a time that beat light in fibre. With the true statement it objected to none.
+
+## What it does not cover
+
+The lab itself gives each piece of an upload the client's verdict. So the judge does not cover the code by which `post` and `send-file` pass that verdict on.
+In a split run, each host sees only its own services, so a request that ran on two hosts would pass.
+On a machine so overloaded that the Earth's sockets overflow, the judge may follow a copy of a cell that the far end declined.

@@ -91,3 +91,9 @@ The real processes' tests fail under both weakened rules too. A survey runs besi
 Two searches were stopped unfinished, having found nothing: five replicas with two restarts and surveys of many steps, and three with four restarts. Both ended for the survey alone.
 
 Two replicas that restart together while a third is dead still wait for it. They may both have lost their disks, and it may hold the only copy of an entry.
+
+## Two details
+
+The floor can name an uncommitted entry that its only holder then loses. So a replica that hears from no leader for a while asks everyone again, and takes the new floor if that is lower.
+
+A replica asks the register's voters, and those of any later change that an answer names. It ignores what its disk and `network.toml` name, so the founders of a group that has grown never take themselves for all of it.

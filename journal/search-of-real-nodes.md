@@ -79,3 +79,8 @@ She also used to pass over every image that the product could not read, which wo
 
 Seeds 0 to 29 all held, with six rounds each: 1.6 virtual hours, 63 restores and 4 forced removals. The operator passed over only disks with no save.
 The two early runs that were put down to her by their symptoms were not run again.
+
+## What it leaves out
+
+It has no relays, proofs, damaged blocks, failing stores, wrong clocks or changes of keys.
+The printed hash of the schedule counts nanoseconds, and for some seeds it varies although the trace does not.

@@ -52,3 +52,8 @@ Guards' strikes and the short list of dead relays stay for what they prevent, an
 
 Gathering until half a second after the reply took a client's packets a round trip from 16.1 to 14.0 at one a second, and from 12.9 to 8.6 at twenty, in the client's own tests.
 Letting the saved notice wait for a reply was not built: a slow client seldom has one in time, and a fast one's runs are already long.
+
+## What a relay could feign
+
+An entry can feign any jitter or loss. So the client believes only so much jitter on its first stage, and at most 5% of loss on its own link.
+An exit could feign an instance's silence, so a second such silence soon after the first counts against the relays.

@@ -76,3 +76,12 @@ At 400 ms the old timeouts never settled, and the run with the new ones did not 
 
 The real replica did not run on virtual time until [the search](search-of-real-nodes.md). A seeded test of real processes came first:
 any number of replicas go back to any earlier image, with one witness on an old disk and another that missed the last writes.
+
+## Smaller rules, and their reasons
+
+- After its first round, a leader replaces any value that is no further on than that round's. Such a value is an ancestor, or belongs to a fork, whose loss the group records first. So a round takes one round trip and at most one sync.
+- A register never names an uncommitted entry, since the loss of that entry would keep the group down for good.
+- If the witnesses were founded anew, a group that has kept running writes its register again, since a running process forgets nothing. One that starts from its disks does not, since those may be old.
+- A new epoch is above the witnesses', the copy's, the last in the operator's folder, and one that the date gives. So it also follows a restore that the witnesses have forgotten. A random tag keeps two unrelated restores apart.
+- A leader that finds a value which it lacks first confirms that it still leads, since the value may be its successor's.
+- Once `status` has seen a witness at work, it takes the blank disk out of that witness's home in the operator's folder. A later copy of that home then does not start.

@@ -35,3 +35,11 @@ overtake its original, so the payload went on untagged. With a jitter of 1 ms an
 
 `replicas` left three seconds between faults and assumed that a replica had caught up by then. On an overloaded host it wiped all three directory replicas within 33 s before any had, and the directory rightly stayed down. Making the lab wait
 could hang, since a recovering replica needs every peer and a later event may be what brings one back. With `keep_majority` the lab asks the replicas, skips a disk fault that would leave no good majority, and reports how many it skipped.
+
+## What the worlds assume
+
+In `fenwater-unthrottled`, last miles are 30% wired (1 ms each way), 50% Wi-Fi (3 ms, 1 ms of jitter, 0.2% loss) and 20% mobile (10 ms, 3 ms, 0.5%).
+`fenwater-internet` adds rates, buffers, stalls and a few policers. None of that was measured.
+
+On measured pings, a link takes the stretch between the hosts nearest its ends, but never over twice their excess delay. Where they are the same host, under 100 km apart or not measured, it takes the median.
+The built-in landmarks were chosen on the same pings, so they are fitted to them.
