@@ -26,7 +26,7 @@ On a nearly full machine, a stall of the whole network for 0.4 s costs 2 s. One 
 
 ## On many machines
 
-`bench/split.py --scale N --seed 211` [splits](../docs/lab.md#a-run-on-several-hosts) `fenwater` for 40 s of warm-up and 40 s; these runs were of release 0.2.0. Each unit of scale has three 4-core hosts for replicas, seven
+`bench/split.py --scale N --seed 211` [splits](../docs/internals/lab.md#a-run-on-several-hosts) `fenwater` for 40 s of warm-up and 40 s; these runs were of release 0.2.0. Each unit of scale has three 4-core hosts for replicas, seven
 8-core hosts for the rest (under `taskset -c 0-5`), three planners and one instance of each endpoint. A replica host was destroyed in the middle of each run, and every promise held.
 
 | Scale | Hosts | Clients, relays | Proved and saved a second | Of the ceiling | Overhead p50, p99 | Cores busy: nodes, lab | Saving paused |
@@ -195,7 +195,7 @@ Each release runs in its own lab, so part of the gain is that this one gives [fe
 With 128 landmarks, `alibi lab sim` proves 37.5% to the named bureau, of a ceiling of 42.0%. That is one run at scale 1 and half load, on seed 41.
 At scale 0.1, two simulated seeds prove 22.4% and 28.1% to the named bureau, against 22.3% and 26.8% with 0.6.0. [The journal](stage-graph.md) has the runs.
 
-`bench/commands.py distances` times a [new command](../docs/circuits.md#a-new-command). From Sydney to Paris, at an RTT of 0.26 s, `alibi send` takes 0.85 s, and 0.6.0's takes 1.76 s.
+`bench/commands.py distances` times a [new command](../docs/internals/circuits.md#a-new-command). From Sydney to Paris, at an RTT of 0.26 s, `alibi send` takes 0.85 s, and 0.6.0's takes 1.76 s.
 Each is the median of 21, in development builds. `bench/smoke` runs every benchmark at a tiny size, to show that each works.
 
 ### Round trips Proved and saved
@@ -370,7 +370,7 @@ With one, a replica that was set to keep 0.5 GB held 0.43 GB of a log of 70 mill
 
 | Check | Size | Found |
 |---|---|---|
-| [The search](../docs/simulator.md#the-search-for-false-proofs), in the simulator, where pauses are simulated too | 19 worlds; 1.9 million round trips; 171,729 truly detoured | No false proof, and no other broken promise |
+| [The search](../docs/internals/lab.md#the-search-for-false-proofs), in the simulator, where pauses are simulated too | 19 worlds; 1.9 million round trips; 171,729 truly detoured | No false proof, and no other broken promise |
 | [The promise check](../tools/promise-check/README.md), with real processes and 7 real power losses | 1.4 million receipts saved; 1,181 round trips truly detoured; 125,974 rechecked by a second program | No broken promise |
 | Real commands on eleven machines † | 112,409 sends, through 20 outages and real power losses | No broken promise |
 | Real commands, under 114 faults of replicas and 9 restores † | 17,095 sends | No objection |
@@ -403,7 +403,7 @@ bench/peak.py calm --seed 9271 --relays tor-relays.csv --duration-s 20
 bench/peak.py cold --seed 9271 --relays tor-relays.csv --pings DIR --duration-s 50
 ```
 
-Each offers about 33,300 round trips a second in [a `peak` world](../docs/worlds.md#built-in-worlds), with Tor's sites and bandwidths. The figures are of offers that were Proved and saved within 4 s.
+Each offers about 33,300 round trips a second in [a `peak` world](../docs/internals/worlds.md#built-in-worlds), with Tor's sites and bandwidths. The figures are of offers that were Proved and saved within 4 s.
 For 0.8.0 (`20c77ad1`), add `--alibi OLD --written-by NEW`. It lacks that count, so the script estimates it for both from 3% of the clients.
 All runs are of early builds of 0.9.0, on 32 cores and without link-time optimisation, with seeds that nothing was tuned on. None broke a promise.
 
@@ -419,7 +419,7 @@ On a calm day `27a68fba` and 0.8.0 ran in turn. The scored time begins 30 s afte
 | CPU for each round trip sent, in µs | 16,945; 2,194; 1,013 | **729; 705; 760** |
 
 Three more calm runs of `79e53009`, on that seed, had **5,003**, 22,843 and 23,199. The host withheld about two cores during the first.
-Each build ran in its own lab. That of 0.9.0 also reads each role's waits, and its judge knows [rests](../docs/circuits.md#spoiled-pieces), which these worlds do not have.
+Each build ran in its own lab. That of 0.9.0 also reads each role's waits, and its judge knows [rests](../docs/internals/circuits.md#spoiled-pieces), which these worlds do not have.
 
 In a cold start the clients start over 19 s, and the load begins at most 20 s later. `--at-once` leaves out both waits, and was not run.
 These are three runs of `79e53009`, which did not alternate with 0.8.0. On [another seed and day](cold-start.md#what-is-left), 0.8.0 had 8, 3 and 4 a second in time.

@@ -3,7 +3,7 @@
 That release brought [stages](stages.md). These are its figures, with the comparisons that later releases did not repeat.
 
 All figures are from virtual machines with AMD EPYC cores, shared with other tenants. Unless runs are counted, each is one run. Figures in bold miss their aim.
-A *ceiling* is the share of offers that [could prove at all](../docs/judge.md#the-ceilings) under the stage rule. Refusals stay in every denominator.
+A *ceiling* is the share of offers that [could prove at all](../docs/internals/report.md#the-ceilings) under the stage rule. Refusals stay in every denominator.
 
 ## Round trips Proved and saved
 
@@ -17,7 +17,7 @@ Nothing was tuned on these seeds, but the landmarks' sites were chosen on the sa
 
 ### On measured pings, with last miles and loss
 
-The reference is `cd07d3f`: this [world](../docs/worlds.md), with one RTT for the whole circuit. Its runs alternated with the others.
+The reference is `cd07d3f`: this [world](../docs/internals/worlds.md), with one RTT for the whole circuit. Its runs alternated with the others.
 
 | `fenwater-internet` | Aim | Seed 601 | Seed 602 | Seed 603 |
 |---|---|---|---|---|
@@ -133,7 +133,7 @@ On 4 cores with a warm cache, in the development profile, an audit of 10,000 rec
 
 | Check | Size | Found |
 |---|---|---|
-| [The search](../docs/simulator.md#the-search-for-false-proofs), in the simulator, where pauses are simulated too | 2,155 worlds; 223 million staged round trips, 18 million of them truly detoured | No false proof. Five alarms were [the judge's faults](promise-check.md#five-alarms-in-the-long-search). |
+| [The search](../docs/internals/lab.md#the-search-for-false-proofs), in the simulator, where pauses are simulated too | 2,155 worlds; 223 million staged round trips, 18 million of them truly detoured | No false proof. Five alarms were [the judge's faults](promise-check.md#five-alarms-in-the-long-search). |
 | [The promise check](../tools/promise-check/README.md), on real processes | 829,261 round trips, 13,833 truly detoured; 108,651 Proved receipts rechecked by a second program | No broken promise |
 | Of those, on six hosts | 10 real power losses and 6 partitions; 217,012 saved receipts | None lost |
 | Real commands, under replica faults and 8 restores | 9,891 commands | No objection |

@@ -8,7 +8,7 @@ It was repeated on the real programs, with a proxy that echoed every 39 ms, a se
 The circuit had 93 Proved receipts and then 14 Unproved. The service's last read came 18 ms after the delay was added, before anything so delayed could have reached her. So all 14 had left before the first could be counted.
 
 They were many because a verdict waits for a later question to the endpoint, and for the directory's check of its clock. Answers that the delay caught made the legs of earlier round trips too slow.
-Those count when they are judged, and hold new payload back once their answers are overdue or too slow, as [the manual](../docs/circuits.md#stopping) says.
+Those count when they are judged, and hold new payload back once their answers are overdue or too slow, as [the manual](../docs/internals/circuits.md#stopping) says.
 
 Holding every round trip that awaits its verdict against the count would bound the receipts too. But at most three could then be under way in the half second that such a check takes.
 
@@ -20,7 +20,7 @@ It gives her entry one of the three strikes that it takes to be replaced, and ma
 ## A directory that kept changing its leader
 
 In the set-up of the first lead, the two replicas that ran held an election every few seconds, and five of eight new commands were refused a lease, in each of two runs.
-They were over 300 ms of round trip apart, and [the manual](../docs/replication.md) allows 200.
+They were over 300 ms of round trip apart, and [the manual](../docs/internals/replication.md) allows 200.
 
 ## A forecast calls a bureau with no inbox provable
 

@@ -92,8 +92,6 @@ Two searches were stopped unfinished, having found nothing: five replicas with t
 
 Two replicas that restart together while a third is dead still wait for it. They may both have lost their disks, and it may hold the only copy of an entry.
 
-## Two details
-
-The floor can name an uncommitted entry that its only holder then loses. So a replica that hears from no leader for a while asks everyone again, and takes the new floor if that is lower.
+## Whom a replica asks
 
 A replica asks the register's voters, and those of any later change that an answer names. It ignores what its disk and `network.toml` name, so the founders of a group that has grown never take themselves for all of it.

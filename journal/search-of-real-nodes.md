@@ -2,7 +2,7 @@
 
 **The problem.** Only a model of the witnesses was searched. The real replica has threads, files and QUIC, so it ran only as real processes, where a failure cannot be repeated and a kill loses no unsynced write.
 
-**The choice.** The search's program stands in for the C library, and runs one thread at a time. [The manual](../docs/search.md) says what a run does.
+**The choice.** The search's program stands in for the C library, and runs one thread at a time. [The manual](../docs/internals/lab.md#the-search-for-losses) says what a run does.
 
 | Option | Why not |
 |---|---|

@@ -2,7 +2,7 @@
 
 This is of one RTT for the whole circuit; [staged-search.md](staged-search.md) has what came after.
 
-**Problem.** `fenwater` proved 86% to 88% of [the ceiling](../docs/judge.md#the-ceilings), and the aim is 92%. Nobody knew how much of the gap could be closed.
+**Problem.** `fenwater` proved 86% to 88% of [the ceiling](../docs/internals/report.md#the-ceilings), and the aim is 92%. Nobody knew how much of the gap could be closed.
 
 ## The account
 

@@ -51,7 +51,7 @@ Stops themselves were tried only on virtual time, in the client's tests, and nev
 ## One rule in place of the guesses
 
 Independent tests of 0.5.0 found ten ways past those heuristics, and two in which they accused sound round trips. Each heuristic wiped the others' evidence, and none looked at the endpoint's clock.
-0.6.0 detects nothing. It bounds each time by both ends' clocks, and signs the longer, once. [proof.md](../docs/proof.md#stopped-clocks) has the argument.
+0.6.0 detects nothing. It bounds each time by both ends' clocks, and signs the longer, once. That release's docs/proof.md has the argument.
 
 The simulator's search stops either end's clocks in half of its worlds. Before the rule, seeds 2 to 27 gave 4 false proofs, in seeds 5 and 15. With it, seeds 0 to 5 and 15 gave none.
 

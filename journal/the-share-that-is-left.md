@@ -33,5 +33,5 @@ Those stand in places with few others. The planner does offer one when nothing e
 
 ## What would raise it
 
-Volunteers of ordinary size where there are none, or only one: those two steps are worth 6.8 points. That is [the operator's choice of sites](../docs/planning.md#where-to-put-landmarks), and no change of code.
+Volunteers of ordinary size where there are none, or only one: those two steps are worth 6.8 points. That is [the operator's choice of sites](../docs/internals/planning.md#where-to-put-landmarks), and no change of code.
 What a run loses below its plans is load, which [where the time goes](where-the-time-goes.md) has.

@@ -4,7 +4,7 @@
 and each mended case bred another: [one founder](bugs/grown-group-splits.md), [two](bugs/two-founders-lead-alone.md), [a replica that only lagged](bugs/lagging-replica-taken-for-outgrown.md).
 Five tests of the `replica` crate were still expected failures.
 
-**The choice.** A few processes outside the groups keep a register for each, and a leader swaps its state in. [The manual](../docs/replication.md#witnesses) has the rules and the argument.
+**The choice.** A few processes outside the groups keep a register for each, and a leader swaps its state in. [The manual](../docs/internals/replication.md#witnesses) has the rules and the argument.
 The four modules that guessed are gone. Four of the expected failures are plain tests. The fifth, a restore that takes effect while a minority is down, holds for one of five.
 For one of three it stays false on purpose: the missing disk may alone hold what the restored group has committed.
 
@@ -84,4 +84,3 @@ any number of replicas go back to any earlier image, with one witness on an old 
 - If the witnesses were founded anew, a group that has kept running writes its register again, since a running process forgets nothing. One that starts from its disks does not, since those may be old.
 - A new epoch is above the witnesses', the copy's, the last in the operator's folder, and one that the date gives. So it also follows a restore that the witnesses have forgotten. A random tag keeps two unrelated restores apart.
 - A leader that finds a value which it lacks first confirms that it still leads, since the value may be its successor's.
-- Once `status` has seen a witness at work, it takes the blank disk out of that witness's home in the operator's folder. A later copy of that home then does not start.

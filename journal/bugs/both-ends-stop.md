@@ -6,7 +6,7 @@
 
 **Cause.** Every reading at both ends is then that of a sound round trip.
 
-**Fix.** The endpoint [has the directory's replicas check its clock](../../docs/proof.md#both-ends-at-once), and her verdict waits for that. The same round trip is now `timed_out`, and her proxy's connection goes on by a new circuit.
+**Fix.** The endpoint has the directory's replicas check its clock, and her verdict waits for that. The same round trip is now `timed_out`, and her proxy's connection goes on by a new circuit.
 The check comes before she signs, so a verdict is still signed once, and a receipt has no new field.
 
 **Tests.** `a_stop_of_both_ends_that_is_longer_than_a_call_to_the_directory_hides_no_detour`, `a_stop_of_both_ends_does_not_prolong_a_lease_and_costs_only_a_circuit` and `a_far_directory_delays_verdicts_and_costs_no_proof` in the client,

@@ -6,7 +6,7 @@
 
 **Cause.** The pace took losses that were seconds apart for one spell behind a policer. She had sent little between them, so the rate came out far too low.
 
-**Fix.** Half a second without a loss ends a spell. Two other runs of the 48 then sent nothing for 25 s. The one that was traced sat out [the longest wait](../../docs/circuits.md#waiting) between tries at a circuit, as it should.
+**Fix.** Half a second without a loss ends a spell. Two other runs of the 48 then sent nothing for 25 s. The one that was traced sat out [the longest wait](../../docs/internals/circuits.md#crowds) between tries at a circuit, as it should.
 
 **Test.** `it_recovers_from_an_endpoint_that_has_stalled_again_and_again`.
 

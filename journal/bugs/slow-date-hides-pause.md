@@ -7,7 +7,7 @@ So was a pause that followed a confirmation at which her date and the last burea
 
 **Cause.** Two endpoints had no clock in common but the date.
 
-**Fix.** They now have the raw clocks of the directory's replicas, and [the rule](../../docs/proof.md#her-positions-age) trusts no date. Hers and a bureau's can only add to the age.
+**Fix.** They now have the raw clocks of the directory's replicas, and the rule trusts no date. Hers and a bureau's can only add to the age.
 The settings, and all that was reckoned from them, are gone.
 
 **Tests.** `a_slow_date_at_a_bureau_that_she_has_not_met_hides_no_stop` and `a_stop_of_both_ends_between_two_commands_ages_her_position`, in the client's `clocks.rs`.

@@ -6,7 +6,7 @@ Found by the independent test of the last fixes to dates and links in 0.6.0. Cas
 
 **Cause.** `DateLeads::of` gives a bureau that she has not met the lowest lead that she knows.
 
-**Fix.** Every patch of `DateLeads` had caused a new bug, so [one rule](../../docs/proof.md#her-positions-age) replaced it. The leads were kept against her wall clock, and mixed, so nothing said whose date had moved.
+**Fix.** Every patch of `DateLeads` had caused a new bug, so one rule replaced it. The leads were kept against her wall clock, and mixed, so nothing said whose date had moved.
 Each endpoint's word is kept apart, against her steady clock, and with the endpoint's own setting. One that she has not met gets the lesser of her date and the last that she heard.
 
 **Tests.** The seeded `her_position_is_never_younger_than_it_is_whatever_dates_pauses_and_restarts_do`. [A rule with no dates](slow-date-hides-pause.md) has since replaced this one.
