@@ -1,0 +1,145 @@
+# The aims of 0.9.0
+
+This lists every aim that was set for the release. **Missed** means that it was tried or measured, and fell short. **Not reached** means that it was not built, or not measured.
+"Full size" is 6,000 relays and 30,000 clients on 32 cores. Rates are of offers that were Proved and saved within 4 s, each second. A figure is from one run of an early build, unless its row says more.
+[The performance page](../docs/performance.md) has the figures of the release itself.
+
+## Every answer is true by construction
+
+| Aim | Outcome | Evidence or reason |
+|---|---|---|
+| Keys leave only after saving, and a killed upload resumes to "all content Proved" | Met | A short `post` takes 0.2 s longer. [Entry](keys-after-saving.md) |
+| Sessions that were cut short have their own tolerance | Met | `audit --tolerate cut=N` |
+| No missed diversion, and under one false alert a reporter-hour | Met, in the simulator | 1,200 of 1,200 diversions on new seeds, and 0.3 false alerts an hour at most. On other seeds one of 1,800 raised none, with no payload diverted. Uploads and the proxy were not measured. [Entry](all-clear.md) |
+| Piped input and `verify --file` do not guess; answers say "in fibre" or "at any speed" | Met | [Entry](no-guessing.md) |
+| The listed wrong answers are mended, and the pages act once | Met | [Entry](pages-that-act-once.md) |
+| The leads on lost data and open doors are reproduced or ruled out | Met | The suspend that no clock sees is mended. [Clocks and keys](leads-in-clocks-and-keys.md), [items](leads-on-items-and-replies.md) |
+| No wrong answer is left in the known issues, but for the design's limits | **Missed** | An item that goes again with more waived leaves its first certificate Proved, and `outbox` may not say that asking waived. Both were found by reading. |
+| All that 0.8.0 stored opens | Met | `cli/tests/upgrade` |
+| The bugs' cases are gone, with their controls passing | **Not reached** for most controls | Of all 174 cases, 160 were gone, 8 were there, and 6 failed their set-up. |
+| Someone else tries for a false certificate, and each change's cost is recorded | Met | The tries found wrong answers, which are mended. [First](breaking-the-answers.md), [second](breaking-rests-and-keys.md) |
+
+## Nothing confirmed is lost
+
+| Aim | Outcome | Evidence or reason |
+|---|---|---|
+| An item outlives its editor's machine (P8) | Met | [Entry](two-keys.md) |
+| A former operator enrols nobody, and a retired key opens no new backup | Met | He keeps each node's own key until it is replaced. [Entry](the-operators-key.md) |
+| No restore replaces a working shard, or records a loss when it is complete; the cosigner's lost answer | Met | A copy from before a `restore --without-archive` still records one. [Entry](an-idle-groups-pulse.md) |
+| One ledger, searched against a plain model, and the witnesses' set | Met | [Ledger](one-ledger.md), [set](the-witnesses-set.md) |
+| A slow part costs no more than a dead one, and the listed outages are mended | Met | One case, a rolling reboot, now lets the operator resurvey, which is looser. [Stores and bureaus](slow-parts.md), [leaders](a-slow-leader.md) |
+| No lost data or undone order inside the promises is left in the known issues | **Missed** | In two ways a restore can bring back receipts that 0.8.0 pruned, since those prunings named leaves, which mean nothing in another history. Witnesses that 0.7.0 founded do not silence the old ones. [Ledger](one-ledger.md), [witnesses](limits-of-the-witnesses.md) |
+| An independent record of clients under faults breaks no promise | Met | 93 of 93 rules over 103 faults. Four runs of the commit before failed, three of them for a cause that was not shown. [Entry](promise-check.md) |
+| Say how many lines went and came | Met only for the whole release | About 42,900 lines of Rust came and 16,900 went, tests included. |
+
+## The network stays up at its peak
+
+| Aim | Outcome | Evidence or reason |
+|---|---|---|
+| Worlds for each row, with quick twins, and `in_time_by_second` | Met | `bench/peak.py` and `testing/sim/tests/peak.rs` |
+| A calm day proves no less than 22,400 to 23,700 | Met | 22,569 to 22,712 in three runs in turn with 0.8.0, and 23,591 later. On a host that withheld two cores, one run had 5,003. [Entry](earlier-figures.md#the-peak-hour-before-endpoints-advised) |
+| A cold start has 90% of its steady rate within 30 s | Met | 20, 17 and 13 s, in turn with 0.8.0, which proved 2 a second at most. Clients start over 19 s. All in one instant still stop a small simulated machine for 25 s. [Entry](the-endpoint-sees-the-crowd.md#the-start) |
+| With half the clients on `echo`, as on a calm day | **Missed** | 20,653 against 23,928. A round trip under `echo` takes 8.7 packets more. [Entry](cheaper-echo.md) |
+| Four times the load keeps 90% in every 5 s | **Missed** | 6,490 in the worst 5 s, of 24,520. The first messages of a burst pass before any advice, and their repair fills the machine. [Entry](the-endpoint-sees-the-crowd.md#full-size) |
+| A lost site keeps 90% | Met in one run | 92%, before endpoints advised. [Entry](earlier-figures.md#the-peak-hour-before-endpoints-advised) |
+| Twice the load is steady, at 90% of its best | **Missed** | 14,269 at the onset, and then 28,549 to 34,257. The onset fails as a burst's does. [Entry](where-the-time-goes.md#with-the-endpoints-advice) |
+| Deaths hold offers for 300 ms at p99 | **Missed** | 395 ms, from 2 s. What is left was not traced. [Entry](one-budget.md#a-death) |
+| A returning country, an exodus of relays, and a host that steals CPU | **Not reached** at full size | Only their simulated twins ran. On a host that took 3 cores, the advised limit never lifted, and refused a fifth of a calm day. |
+| Planning admits what it can finish, and a refused client costs almost nothing | **Missed** in part | A cold start's planning fell from 120 to 65 core-seconds, and not to a tenth. A refused client still asks again and again. [Entry](the-planner-picks.md) |
+| One brake replaces the client's several, and both designs are measured | **Missed** in part | Inferring a crowd and the endpoint's advice were both built. The chooser's debt, the backlog's pace and the relays' scores are still apart. [Entry](the-endpoint-sees-the-crowd.md#what-is-left) |
+| Under `echo`, the overhead at p99 is the cue plus 20 ms | **Missed** | The cue plus 32 ms in the simulator, from 2,261 ms in all. Cells keep 22 ms apart until bulk shows a faster link. [Entry](cheaper-echo.md#the-second-of-overhead) |
+| A calm day's p99 and lossy links get no worse | **Missed** | Reply to saved rose from 2.0 to 3.2 s. Simulated lossy links held offers longer on two seeds of three. Neither was traced. [Entry](the-endpoint-sees-the-crowd.md#guards) |
+| No promise breaks in these runs | Met | |
+| The share is reported by timing, by policy, and for light and heavy senders | **Not reached** | The report has it only by policy and by client. |
+| Each row holds in the worst of three runs in turn with 0.8.0 | **Not reached** | Only the calm day and the cold start ran in turn. |
+
+## Twice the load on one machine
+
+| Aim | Outcome | Evidence or reason |
+|---|---|---|
+| 46,000 a second | **Missed** | 28,549 to 34,257. At that aim the hops alone would take 17 cores, while relays are processes with sockets. [Entry](fetching-ahead.md#what-stands-in-the-way) |
+| 350 µs of CPU for each Proved round trip | **Missed** | 615 to 711 µs. Clients, endpoints and relays each take 160 to 230 µs, with flat profiles. [Entry](where-the-time-goes.md) |
+| 10.5 packets under `own` | **Missed** | 12.6. No rule for claims gets under 9.8 without a later receipt. [Entry](one-schedule.md) |
+| 14 packets under `echo` | **Missed** | About 8.7 more than under `own`, in the simulator. 14 is the floor for lone messages. [Entry](cheaper-echo.md) |
+| Reply overhead of 20 ms at p99 | **Missed** | The slowest 1% of offers are held for 0.4 to 0.6 s before they leave. [Entry](where-the-time-goes.md) |
+| Reply to saved within 2.1 s at p99 | **Missed** | 3.2 s, since endpoints began to advise |
+| An idle network costs almost nothing | **Missed** | An idle replica wakes a quarter less often, which is still 300 to 600 times a second. [Entry](endpoints-calls.md) |
+| One scheduler for all that rides, and a cheaper `echo` | Met | [Scheduler](one-schedule.md), [`echo`](cheaper-echo.md) |
+| The cooperative's nodes are near their floors, and their cores are published | **Missed** | 2.7 cores for each 10,000 a second. An endpoint takes 189 µs against a floor of 50, and its kernel time alone is 56. [Entry](a-cheaper-cooperative.md) |
+| 5 times Tor's work for each CPU, and 25 times etcd's | **Not reached** | Neither was run again. [Earlier](earlier-figures.md#against-tor) they were about 5 and 11 to 13. |
+| The lab's Earth is cheaper | **Missed** | Neither moving its cores nor fetching ahead gained anything. [Cores](earth-share.md), [fetching](fetching-ahead.md) |
+| Commands are timed, and a bundle shrinks to a twentieth | Met | A hundredth. A fetch among 150,000 items takes 0.3 s. The archived month had only 1 MB. [Entry](commands.md#large-bundles-inboxes-and-archives) |
+| Three runs of `fenwater-uneven` in turn with 0.8.0 | **Not reached** | The runs were of the `peak` worlds. |
+
+## A video from the field
+
+Real runs here are of development builds on a busy machine.
+
+| Aim | Outcome | Evidence or reason |
+|---|---|---|
+| Half of TCP's rate over 4G | **Missed** under `echo` | 35% simulated, and 57% under `own`. Jitter and the wait for cues allow about 45%. A real 30 MB took 80 s, with over a quarter Unproved. [Entry](a-pace-by-evidence.md) |
+| 70% of TCP's rate over Wi-Fi, under a tight policy | **Missed** | 66% in the best real run of 150 MB. 500 MB was not run. With 0.5% loss, 30 MB take 10 s against 7.5, where the roofline is about 8. [Entry](a-pace-by-evidence.md#the-roofline) |
+| A note behind a video in 5 s | Met | 3.0 s. [Entry](items-side-by-side.md) |
+| 200 short items in 20 s, and their fetch in 8 s | Met in one run | 19.7 s and 6.9 s. Other runs, under load, missed. Items go side by side, and not in batches. [Entry](items-side-by-side.md) |
+| The desk has 70% of TCP's rate over Wi-Fi | Met in one run | 77%, and 50% to 64% under load. [Entry](an-editors-calls.md) |
+| A spoiled piece rests its circuit, and someone else tries to read one | Met | The judge asks for fewer probes than the rule does. [Rule](spoiled-pieces.md), [tries](breaking-rests-and-keys.md#rests) |
+| The pace suits 0.5 to 200 Mbit/s under both timings, with a second circuit where one relay is the limit | **Missed** on slow or policed links | Under `echo`, 0.5 Mbit/s gets 14% of TCP's rate. Behind a real policer 11.5% is Unproved, against 10%. [Entry](a-pace-by-evidence.md) |
+| Downloads and the proxy improve, and are published beside TCP | **Missed** | They gained next to nothing, since P6 still stops their circuits. On three new links, downloads have 67%, 53% and 33% of TCP's rate, and uploads 80%, 69% and 53%. |
+| Every field case is gone | **Missed** | Uploads over 4G, over lossy Wi-Fi and behind a policer remain. |
+
+## A reporter can work from anywhere
+
+| Aim | Outcome | Evidence or reason |
+|---|---|---|
+| `--anyway` proves what it can, and hostile worlds show no false proof with it | Met | [Entry](waivers.md) |
+| Proved pairs of a round trip and a country rise from 45% to about 66% | **Missed** | 44% to 56%, simulated. Most who are refused forbid one country, and have no rest to prove. [Entry](waivers.md#what-it-gains) |
+| 95% of `provable_staged` to any bureau | **Missed** | About 85%. Plans prove 65.0% of the load, and the best usable circuits 65.6%. The ceiling counts circuits that nobody can use. [Entry](the-share-that-is-left.md) |
+| `admin advise` chooses a set of sites, and says where volunteers are wanted | Met | |
+| It does so before a network exists | **Not reached** | Only the planner's example does that, from worlds. |
+| Networks that pass only port 443, and HTTP proxies | Met | An editor cannot use an HTTP proxy. [Entry](only-port-443.md) |
+| A web exit, through which Chromium makes no DNS query | Met | [Entry](web-exit.md) |
+| Unpublished entries behind an HTTPS site, against a censor | **Not reached** | |
+| Every example in the manual proves | **Not reached** as a check | A test runs only the tutorial. |
+
+## It runs on her own machine
+
+| Aim | Outcome | Evidence or reason |
+|---|---|---|
+| The client is split into an engine, a host and the newsroom | Met | `cli/tests/layout.rs` |
+| The log's calls are split from its server | **Missed** | It was begun and dropped. The server is compiled for her program, and not linked. [Entry](other-systems.md) |
+| The lab's clock hook leaves the trusted code | **Not reached** | It is still in `infra/net/src/clock.rs`. |
+| A typed API, with an example of under 30 lines | Met | `apps/client/examples/send.rs` has 27. |
+| Programs for Windows, macOS and Linux, with her whole job under Wine in CI | Met | arm64 ran once under qemu, and macOS never. Only Linux has the proxy. [Entry](other-systems.md) |
+| `tools/release`, a package that passes the tutorial, and `verify.html` in CI | Met in part | The script ran only unoptimised, and in two parts. systemd itself never ran the units. |
+| The README's first command takes under five minutes from cold | **Not reached** | Link-time optimisation [shows no gain](fetching-ahead.md#other-ways-to-the-same-cores), and is still on for it. |
+| An invitation fits a QR code | Met | 1,363 characters, and 1,952 at most. Only a simulated camera read it. [Entry](other-systems.md#a-shorter-invitation) |
+
+## It can be run for years
+
+| Aim | Outcome | Evidence or reason |
+|---|---|---|
+| The wire can be extended, and `admin relays` shows releases | Met | [Entry](extensible-wire.md) |
+| CI rolls an upgrade through a loaded network | **Not reached** | The test sends between the steps, and not during them. |
+| A desk for 200 items a day | Met | An editor can write first only to a reporter from whom she has had an item. [Entry](a-desk-for-a-busy-day.md) |
+| The reporter's record and page | Met | [Entry](a-reporters-record.md) |
+| Several devices for a person; an editor makes her own key, and locks her home | **Not reached** | |
+| A host joins with one command and a token | **Not reached** | |
+| Relays at home ask the router, state an outside port, and are told why IPv6 alone will not do | Met | Only a mock router was tried. [Entry](relays-at-home.md) |
+
+## Checks, the manual and the release
+
+| Aim | Outcome | Evidence or reason |
+|---|---|---|
+| An independent check of the promises on the final code, with the new work in its mix | **Not reached** | It last ran on `4c7a717f`, with no rolling upgrade. [Entry](promise-check.md) |
+| The ledger, the witnesses' set and waiting keys survive real power cuts | **Not reached** | |
+| At ten times the load, the share is within 2 points, through a burst and a lost site | **Not reached** | It [fell 7 points](power-and-hosts.md) in 0.7.0. |
+| An hour at full size, which traces the growing memory and the silent shard | **Not reached** | |
+| A README of 700 words, and open bugs on their own page | Met | |
+| A manual by reader, in 40,000 words | **Not reached** | |
+| The performance page has only this release's figures | **Not reached** | |
+| CI is steady, and under 30 minutes | Met for its time | 25 minutes. About eleven seeded tests fail on some other seeds. |
+| Fault tests move from the wall clock to virtual time | **Not reached** | |
+| The changelog has each changed promise and upgrade step | Met | |
+| A used 0.8.0 network is upgraded by those steps, and read back | **Not reached** | |
+| The main job is timed against 0.8.0 and the first working version | **Not reached** for the first version | |
+| The cases, CI and the README's two commands pass on the final code | **Not reached** | |
