@@ -219,6 +219,9 @@ impl Log {
             return Ok(true);
         }
         let dictionary = Dictionaries::default().get(&self.files, segment)?;
-        Ok(holds.any(|hold| dictionary.taken(hold, |_| true).contains(&true)))
+        Ok(holds.any(|hold| {
+            let hold = hold.matcher();
+            dictionary.sessions().any(|session| hold.takes_session(session))
+        }))
     }
 }

@@ -12,10 +12,10 @@ use alibi_records::receipts::{Context, Session};
 use alibi_replica::Files;
 use foldhash::HashSet;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 use super::parts::{Part, assemble};
-use super::{Cached, Dictionaries, Records, Segment, Source, TILE_LEAVES, invalid};
+use super::places::{Entry, Places, Taken};
+use super::{Cached, Dictionaries, Records, Segment, Source, invalid};
 use crate::Filter;
 
 /// The file begins with the offset of each of these, and of its own end.
@@ -38,57 +38,23 @@ const ROW_BYTES: usize = 2 * KEY_BYTES + size_of::<u32>();
 
 type Stories = Vec<(Option<String>, Range<usize>)>;
 
-#[derive(Default, Serialize, Deserialize)]
-struct Entry {
-    session: u32,
-    contexts: Vec<u32>,
-    /// From the segment's start to the first tile with a record of the session, and from each to the next.
-    steps: Vec<u32>,
-}
-
-/// What a filter takes of a segment.
-#[derive(Default)]
-pub struct Taken {
-    /// By the number of a part: whether it is a context of a session that is taken.
-    pub contexts: Vec<bool>,
-    /// The first leaf of each tile that may hold a record of one, in order.
-    pub tiles: Vec<u64>,
-}
-
 /// Every replica would make the same bytes of the same segment.
 pub fn build(files: &Files, segment: &Segment) -> io::Result<Vec<u8>> {
     let dictionary = Dictionaries::default().get(files, segment)?;
     let [mut stories, mut rows, mut entries, mut parts, mut hashes]: [Vec<u8>; SECTIONS] = Default::default();
-    // Each session with its entry and its last tile, and for each part the place of its session among them.
-    let (mut sessions, mut owners) = (Vec::new(), Vec::<Option<usize>>::new());
     for (number, (part, end)) in (0..).zip(dictionary.parts()) {
         parts.extend([end, (hashes.len() / size_of::<Hash>()) as u32].iter().flat_map(|it| it.to_le_bytes()));
-        owners.push(match part {
-            Part::Session(session) => {
-                sessions.push((session, Entry { session: number, ..Entry::default() }, 0));
-                Some(sessions.len() - 1)
-            }
-            Part::Context { session, .. } | Part::Released { session, .. } => {
-                let owner = owners.get(*session as usize).copied().flatten().ok_or_else(|| invalid("contexts"))?;
-                sessions[owner].1.contexts.push(number);
-                hashes.extend(dictionary.hash(number)?.0);
-                Some(owner)
-            }
-            _ => None,
-        });
-    }
-    Records::new(files, segment).scan(segment.leaves.start, |leaf, stored| {
-        let owner = owners.get(stored.context as usize).copied().flatten().ok_or_else(|| invalid("records"))?;
-        let ((_, entry, last), tile) = (&mut sessions[owner], ((leaf - segment.leaves.start) / TILE_LEAVES) as u32);
-        if entry.steps.is_empty() || tile > *last {
-            entry.steps.push(tile - std::mem::replace(last, tile));
+        if matches!(part, Part::Context { .. } | Part::Released { .. }) {
+            hashes.extend(dictionary.hash(number)?.0);
         }
-        Ok(())
-    })?;
+    }
+    let (mut places, all) = (Places::default(), Filter::default());
+    places.catch_up(&Records::new(files, segment), &dictionary)?;
 
-    sessions.sort_by_key(|(session, ..)| &session.story);
+    let mut sessions = Vec::from_iter(places.entries(&dictionary, &all));
+    sessions.sort_by_key(|(session, _)| &session.story);
     let mut labels = BTreeMap::new();
-    for (row, (session, entry, _)) in sessions.iter().enumerate() {
+    for (row, (session, entry)) in sessions.into_iter().enumerate() {
         labels.entry(session.story.clone()).or_insert(row..row).end += 1;
         rows.extend([key(&session.client.0), key(&session.id().0)].as_flattened());
         rows.extend((entries.len() as u32).to_le_bytes());
@@ -115,7 +81,7 @@ pub struct Index {
     index: Cached,
     parts: Cached,
     offsets: [u64; SECTIONS + 1],
-    first_leaf: u64,
+    leaves: Range<u64>,
 }
 
 impl Index {
@@ -125,7 +91,7 @@ impl Index {
             *offset = index.number(0, place)?;
         }
         let parts = Cached::new(files, segment.parts_file(), segment.parts_bytes);
-        Ok(Self { index, parts, offsets, first_leaf: segment.leaves.start })
+        Ok(Self { index, parts, offsets, leaves: segment.leaves.clone() })
     }
 
     /// Those of the sessions that the filter may take.
@@ -170,19 +136,14 @@ impl Index {
             own.iter().try_for_each(|&number| self.part(number).map(|part| shared.extend(part.refers_to())))?;
             self.fetch_parts(&shared)?;
         }
-        let (filter, mut contexts, mut tiles) = (filter.matcher(), Vec::new(), Vec::new());
-        for entry in entries {
+        let (filter, mut taken) = (filter.matcher(), Vec::new());
+        for entry in &entries {
             if matches!(self.part(entry.session)?, Part::Session(session) if filter.takes_session(&session) && is_left(&session))
             {
-                entry.contexts.iter().for_each(|&number| mark(&mut contexts, number));
-                entry.steps.iter().fold(0, |last, step| {
-                    mark(&mut tiles, last + step);
-                    last + step
-                });
+                taken.push(entry);
             }
         }
-        let firsts = (self.first_leaf..).step_by(TILE_LEAVES as usize);
-        Ok(Taken { contexts, tiles: firsts.zip(tiles).filter_map(|(first, taken)| taken.then_some(first)).collect() })
+        Ok(Taken::of(taken, self.leaves.clone()))
     }
 
     pub fn labels(&self) -> io::Result<BTreeSet<String>> {
@@ -227,9 +188,4 @@ impl Index {
 
 fn decode<T: DeserializeOwned>(file: &Cached, bytes: Range<u64>) -> io::Result<T> {
     codec::decode(&file.read(bytes.start, (bytes.end - bytes.start) as usize)?).map_err(|_| invalid("index"))
-}
-
-fn mark(marks: &mut Vec<bool>, number: u32) {
-    marks.resize(marks.len().max(number as usize + 1), false);
-    marks[number as usize] = true;
 }

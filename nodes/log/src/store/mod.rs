@@ -16,6 +16,7 @@ pub mod index;
 pub mod items;
 mod object;
 mod parts;
+mod places;
 mod recent;
 mod records;
 mod search;
@@ -44,6 +45,8 @@ pub use object::{Contents, Folder, Key, Keyed, Object, ObjectId, Packer, SEALED_
 pub use parts::Dictionaries;
 pub use recent::Recent;
 pub use records::Records;
+#[cfg(test)]
+pub use search::Search;
 pub use segment::{Limits, Naming, Segment, Stamp};
 use snapshots::Heads;
 pub use snapshots::{Rows, Snapshot, Snapshots, needed_snapshots};

@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
+use super::places::Places;
 use super::{Segment, Source, invalid};
-use crate::Filter;
 
 /// How many segments' contexts readers keep in memory.
 const CACHED: usize = 4;
@@ -90,8 +90,16 @@ impl Dictionary {
         self.chunks.get(chunk).and_then(|chunk| chunk.get(place)).ok_or_else(|| invalid("contexts"))
     }
 
+    pub fn len(&self) -> u32 {
+        self.chunks.iter().map(|chunk| chunk.len() as u32).sum()
+    }
+
+    pub fn part(&self, number: u32) -> io::Result<&Part> {
+        Ok(&self.get(number)?.part)
+    }
+
     pub fn context(&self, number: u32) -> io::Result<Context> {
-        assemble(number, |number| Ok(self.get(number)?.part.clone()))
+        assemble(number, |number| self.part(number).cloned())
     }
 
     pub fn hash(&self, number: u32) -> io::Result<Hash> {
@@ -104,21 +112,6 @@ impl Dictionary {
 
     pub fn sessions(&self) -> impl Iterator<Item = &Session> {
         self.parts().filter_map(|(part, _)| if let Part::Session(session) = part { Some(&**session) } else { None })
-    }
-
-    /// For each part, whether it is a session that is left and that the filter takes, or a context of one.
-    pub fn taken(&self, filter: &Filter, is_left: impl Fn(&Session) -> bool) -> Vec<bool> {
-        let (filter, mut taken) = (filter.matcher(), Vec::new());
-        for (part, _) in self.parts() {
-            taken.push(match part {
-                Part::Session(session) => filter.takes_session(session) && is_left(session),
-                Part::Context { session, .. } | Part::Released { session, .. } => {
-                    taken.get(*session as usize) == Some(&true)
-                }
-                _ => false,
-            });
-        }
-        taken
     }
 }
 
@@ -143,7 +136,13 @@ pub fn assemble(number: u32, part: impl Fn(u32) -> io::Result<Part>) -> io::Resu
 }
 
 /// The dictionaries that were read lately. A segment only grows, so none goes stale.
-pub struct Dictionaries(Cache<u64, Arc<Mutex<Arc<Dictionary>>>>);
+pub struct Dictionaries(Cache<u64, Arc<Shared>>);
+
+#[derive(Default)]
+struct Shared {
+    newest: Mutex<Arc<Dictionary>>,
+    places: Arc<Mutex<Places>>,
+}
 
 impl Default for Dictionaries {
     fn default() -> Self {
@@ -155,12 +154,21 @@ impl Dictionaries {
     /// A dictionary with at least this much of the segment. It holds no lock, since its reader will wait for shared
     /// threads: one that must grow while it is in use is cloned.
     pub fn get(&self, files: impl Into<Source>, segment: &Segment) -> io::Result<Arc<Dictionary>> {
-        let shared = self.0.get_or_insert_with(&segment.leaves.start, || io::Result::Ok(Arc::default()))?;
-        let mut newest = shared.lock();
+        let shared = self.shared(segment)?;
+        let mut newest = shared.newest.lock();
         if newest.bytes < segment.parts_bytes {
             Arc::make_mut(&mut newest).catch_up(&files.into(), segment)?;
         }
         Ok(newest.clone())
+    }
+
+    /// What the segment's readers have found of where its sessions lie. Whoever needs more reads only the rest.
+    pub fn places(&self, segment: &Segment) -> io::Result<Arc<Mutex<Places>>> {
+        Ok(self.shared(segment)?.places.clone())
+    }
+
+    fn shared(&self, segment: &Segment) -> io::Result<Arc<Shared>> {
+        self.0.get_or_insert_with(&segment.leaves.start, || Ok(Arc::default()))
     }
 
     /// For a segment that has got its index, and is read by that from now on.

@@ -1,4 +1,4 @@
-//! Finding the records of one segment that a filter takes: by its index if it has one yet, and else by a scan.
+//! Finding the records of one segment that a filter takes: by its index if it has one yet, and else by what its readers keep.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -6,11 +6,13 @@ use std::sync::{Arc, LazyLock};
 
 use alibi_base::Hash;
 use alibi_records::receipts::{Body, Context, Session};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use super::index::{Index, Taken};
+use super::index::Index;
 use super::parts::Dictionary;
+use super::places::{Places, Taken};
 use super::{Cover, Dictionaries, READS_AT_ONCE, Records, Segment, Source, TILE_LEAVES, tree};
 use crate::Filter;
 use crate::calls::Stored;
@@ -34,7 +36,7 @@ pub struct Search<'a> {
 
 enum Contexts {
     Indexed(Box<Index>),
-    Whole(Arc<Dictionary>),
+    Whole(Arc<Dictionary>, Arc<Mutex<Places>>),
 }
 
 /// What was found in one tile.
@@ -53,7 +55,7 @@ impl<'a> Search<'a> {
                 dictionaries.forget(segment);
                 Contexts::Indexed(Index::open(files, segment)?.into())
             }
-            false => Contexts::Whole(dictionaries.get(files, segment)?),
+            false => Contexts::Whole(dictionaries.get(files, segment)?, dictionaries.places(segment)?),
         };
         Ok(Self { records: Records::new(files, segment), contexts, cover: None })
     }
@@ -76,10 +78,12 @@ impl<'a> Search<'a> {
     fn taken_if(&self, filter: &Filter, is_chosen: impl Fn(&Session) -> bool) -> io::Result<Taken> {
         match &self.contexts {
             Contexts::Indexed(index) => index.taken(filter, is_chosen),
-            Contexts::Whole(dictionary) => {
-                let (contexts, all) = (dictionary.taken(filter, is_chosen), self.records.segment.leaves.clone());
-                let tiles = contexts.contains(&true).then(|| all.step_by(TILE_LEAVES as usize).collect());
-                Ok(Taken { contexts, tiles: tiles.unwrap_or_default() })
+            Contexts::Whole(dictionary, places) => {
+                let (mut places, matcher) = (places.lock(), filter.matcher());
+                places.catch_up(&self.records, dictionary)?;
+                let taken =
+                    places.entries(dictionary, filter).filter(|(it, _)| matcher.takes_session(it) && is_chosen(it));
+                Ok(Taken::of(taken.map(|(_, entry)| entry), self.records.segment.leaves.clone()))
             }
         }
     }
@@ -88,7 +92,7 @@ impl<'a> Search<'a> {
     pub fn most_sessions(&self, filter: &Filter) -> io::Result<usize> {
         match &self.contexts {
             Contexts::Indexed(index) => index.rows(filter).map(|rows| rows.len()),
-            Contexts::Whole(dictionary) => Ok(dictionary.sessions().count()),
+            Contexts::Whole(dictionary, _) => Ok(dictionary.sessions().count()),
         }
     }
 
@@ -117,7 +121,7 @@ impl<'a> Search<'a> {
         }
         let labels = match &self.contexts {
             Contexts::Indexed(index) => index.labels()?,
-            Contexts::Whole(dictionary) => dictionary.sessions().filter_map(|it| it.story.clone()).collect(),
+            Contexts::Whole(dictionary, _) => dictionary.sessions().filter_map(|it| it.story.clone()).collect(),
         };
         let (exact, caseless, given) = (filter.matcher(), filter.caseless_matcher(), given.matcher());
         for label in labels.into_iter().filter(|it| caseless.takes_story(Some(it)) && !exact.takes_story(Some(it))) {
@@ -150,7 +154,7 @@ impl<'a> Search<'a> {
     pub fn context(&self, number: u32) -> io::Result<Context> {
         match &self.contexts {
             Contexts::Indexed(index) => index.context(number),
-            Contexts::Whole(dictionary) => dictionary.context(number),
+            Contexts::Whole(dictionary, _) => dictionary.context(number),
         }
     }
 
@@ -189,7 +193,7 @@ impl<'a> Search<'a> {
             self.records.name_snapshots(&mut stored)?;
             let context = match &self.contexts {
                 Contexts::Indexed(index) => index.hash(stored.context)?,
-                Contexts::Whole(dictionary) => dictionary.hash(stored.context)?,
+                Contexts::Whole(dictionary, _) => dictionary.hash(stored.context)?,
             };
             hashes.push(stored.into_record(self.records.segment.day, context).leaf());
         }

@@ -18,7 +18,7 @@ use foldhash::HashMap;
 use rayon::prelude::*;
 
 use super::ahead::SEGMENTS_AHEAD;
-use super::index::Taken;
+use super::places::Taken;
 use super::search::{Search, THREADS};
 use super::snapshots::Gathered;
 use super::{

@@ -4,7 +4,7 @@ use alibi_records::receipts::{Attempts, Doubt, ItemMark, ItemTag};
 
 use super::*;
 use crate::attempts::Trace;
-use crate::store::items;
+use crate::store::{Dictionaries, Search, items};
 
 const ITEM: ItemTag = ItemTag([9; 16]);
 
@@ -49,4 +49,34 @@ async fn a_pruned_attempt_is_not_taken_for_none_and_casts_no_doubt_on_another_it
     attempt(&mut log, 1, other, 10);
     prunable(&log, Day(5)).into_iter().for_each(|doomed| drop(log.apply(order_to_prune(doomed)).unwrap()));
     assert_eq!([ITEM, other].map(|item| attempts(&log, 1, item).is_partial), [true, false]);
+}
+
+#[tokio::test]
+async fn a_question_about_a_growing_segment_reads_only_its_sessions_tiles_and_misses_no_record() {
+    let (mut log, mut rng) = (new_log(Limits::FORMAT_1).await, StdRng::seed_from_u64(0));
+    let (dictionaries, mut saved, mut views) = (Arc::<Dictionaries>::default(), Vec::new(), Vec::new());
+    for _ in 0..40 {
+        let clients = Vec::from_iter((0..rng.random_range(1..150)).map(|_| rng.random_range(0..250)));
+        let runs = clients.iter().map(|client| context(*client, rng.random_range(0..3))).collect::<Vec<_>>();
+        let runs = Vec::from_iter(runs.into_iter().map(|it| (it.clone(), run(&it, &mut rng))));
+        log.apply(append(&log, Day(1), &runs)).unwrap();
+        saved.extend(clients);
+        views.push((log.view(dictionaries.clone()), saved.len()));
+        // A reader may be behind those before it.
+        for (view, count) in views.choose_multiple(&mut rng, 5) {
+            let client = rng.random_range(0..250);
+            let sessions = BTreeSet::from([context(client, 0).session.id()]);
+            let leaves = Vec::from_iter((0..).zip(&saved[..*count]).filter(|(_, it)| **it == client).map(|it| it.0));
+            let mut found = 0;
+            view.follow(0, sessions.clone(), |_, _, _| found += 1).unwrap();
+            assert_eq!(found, leaves.len());
+
+            let search = Search::new(view.source(), &view.segments()[0], &dictionaries).unwrap();
+            let tiles = search.taken(&Filter { sessions: Some(sessions), ..Filter::default() }).unwrap().tiles;
+            let (known, hers) =
+                (*count as u64 / TILE_LEAVES * TILE_LEAVES, leaves.iter().map(|it| it - it % TILE_LEAVES));
+            let whole = |first: &u64| *first < known;
+            assert_eq!(BTreeSet::from_iter(tiles.into_iter().filter(whole)), hers.filter(whole).collect());
+        }
+    }
 }
