@@ -36,8 +36,13 @@ The first row is the lazy list's gain. The third is mostly that of passing over 
 Every 15 minutes a fetch looks at all again. The two changes were not timed apart. Opening is slower, since it now finds the thread.
 A new item still waits for the bureau to list all 20,000, and for the desk's memory to be written whole. That is the next thing to mend.
 
-**The log is the limit for a desk that starts far behind.** For each certificate it decodes a whole segment, on one thread. With 20,000 items posted in half an hour it gave
-5 to 10 certificates a second, and three fetches in a row stopped asking after one answer took over 30 s. The items themselves all came. That was not changed.
+**The log was the limit for a desk that starts far behind.** For each certificate it decoded the whole open segment, on one thread. With 20,000 items posted in half an hour it gave
+5 to 10 certificates a second, and three fetches in a row stopped asking after one answer took over 30 s. The items themselves all came.
+
+Only a sealed segment had an index. Readers now keep in memory what that index would say of the open one, and each reads only what the segment has gained since the last. The index is built by the same code.
+Sealing smaller segments would have bounded the scan too, but audits and the archive pay for each segment. Having the writer keep the table would have put work on the main job, for readers who may never come.
+`bench/commands.py network`, development builds side by side on a busy machine, one run each: a fetch of 105 items behind 300,000 receipts took 6.8 s before, and 1.6 s after. `post` took 0.35 and 0.39 s, so it gained nothing at that size.
+The first reader of a segment pays one more pass over it, on one thread. The 20,000 items were not timed again.
 
 Commands were also killed at random for a minute, 261 times, while three fetches ran side by side into an empty folder. None of 96 confirmed removals came back, none of 148 marks was lost,
 each of 139 replies arrived once, and the other editor saw a sign for each.
