@@ -1,13 +1,14 @@
-//! The tutorial works as it is written, and the runbook has an entry for all that can call the operator.
+//! The tutorial works as it is written, the runbook has an entry for all that can call the operator, and no link dangles.
 
 mod common;
 mod scratch;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::{env, fs};
 
 use scratch::Scratch;
+use walkdir::WalkDir;
 
 /// A block of commands, and the lines that the page shows under it.
 struct Step<'a> {
@@ -78,8 +79,58 @@ fn every_cause_of_status_and_every_alert_has_an_entry_in_the_runbook() {
     let alerts = Vec::from_iter(rules.filter_map(|line| line.trim().strip_prefix("- alert: ")));
     assert!(causes.len() > 20 && alerts.len() > 20);
 
-    let signs = String::from_iter(include_str!("../../docs/runbook.md").lines().filter(|it| it.starts_with("Signs: ")));
+    let signs = String::from_iter(
+        include_str!("../../docs/reference/runbook.md").lines().filter(|it| it.starts_with("Signs: ")),
+    );
     for name in causes.iter().map(|cause| cause.trim_matches(['_', ','])).chain(alerts) {
-        assert!(signs.contains(&format!("`{name}`")), "no entry of docs/runbook.md has {name} among its signs");
+        assert!(
+            signs.contains(&format!("`{name}`")),
+            "no entry of docs/reference/runbook.md has {name} among its signs"
+        );
     }
+}
+
+/// A page's lines, without its blocks of code.
+fn prose(page: &Path) -> Vec<String> {
+    let mut is_code = false;
+    let is_prose = |line: &&str| {
+        is_code ^= line.trim_start().starts_with("```");
+        !is_code
+    };
+    fs::read_to_string(page).unwrap().lines().filter(is_prose).map(String::from).collect()
+}
+
+/// The anchor that GitHub gives a heading.
+fn anchor_of(heading: &str) -> String {
+    let words = heading.trim_start_matches('#').trim().to_lowercase().replace(' ', "-");
+    words.chars().filter(|&c| c.is_alphanumeric() || c == '-' || c == '_').collect()
+}
+
+fn leads_somewhere(page: &Path, link: &str) -> bool {
+    let (path, anchor) = link.split_once('#').unwrap_or((link, ""));
+    let file = if path.is_empty() { page.to_owned() } else { page.with_file_name(path) };
+    let is_its_heading = |line: &String| line.starts_with('#') && anchor_of(line) == anchor;
+    file.exists() && (anchor.is_empty() || prose(&file).iter().any(is_its_heading))
+}
+
+#[test]
+fn every_link_leads_to_a_file_and_a_heading() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap();
+    let is_source = |name: &str| name != "target" && !name.starts_with('.');
+    let files =
+        WalkDir::new(root).min_depth(1).into_iter().filter_entry(|it| is_source(&it.file_name().to_string_lossy()));
+    let pages: Vec<PathBuf> =
+        files.map(|it| it.unwrap().into_path()).filter(|it| it.extension().is_some_and(|it| it == "md")).collect();
+    assert!(pages.contains(&root.join("docs/reference/runbook.md")));
+
+    let mut dangling = Vec::new();
+    for page in &pages {
+        for line in prose(page) {
+            let outside_code = String::from_iter(line.split('`').step_by(2));
+            let links = outside_code.split("](").skip(1).filter_map(|rest| Some(rest.split_once(')')?.0));
+            let broken = links.filter(|link| !link.contains("://") && !leads_somewhere(page, link));
+            dangling.extend(broken.map(|link| format!("{}: {link}", page.display())));
+        }
+    }
+    assert!(dangling.is_empty(), "these links lead nowhere:\n{}", dangling.join("\n"));
 }

@@ -1,4 +1,4 @@
-//! The operator's walk through docs/operators.md and docs/runbook.md.
+//! The operator's walk through docs/operators.md and docs/reference/runbook.md.
 
 mod common;
 

@@ -1,4 +1,4 @@
-# Scrapes the nodes that targets.yml lists. docs/monitoring.md says how to use it.
+# Scrapes the nodes that targets.yml lists. docs/operators.md says how to use it.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s

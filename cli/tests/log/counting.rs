@@ -156,7 +156,7 @@ async fn an_edited_header_or_seal_fails_quickly_and_prints_no_escape() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_signature_is_over_the_bytes_that_the_manual_gives() {
-    let manual = include_str!("../../../docs/receipts.md");
+    let manual = include_str!("../../../docs/reference/receipts.md");
     assert_says(
         manual,
         "`alibi run 1`, a zero byte, the byte 0x20, which is the length of the context hash, that hash and the run's body",

@@ -1,7 +1,7 @@
 //! Cells and circuits: onion encryption over UDP in which every payload cell is timed.
 //!
 //! A *circuit* runs from a [`ClientCircuit`] through three to six [`Relay`]s to an [`Endpoint`]. It carries timed round
-//! trips, probes, and unreliable control messages. `docs/wire.md` has the formats and the timing argument.
+//! trips, probes, and unreliable control messages. `docs/internals/wire.md` has the timing argument.
 //!
 //! Nothing here does I/O or reads a clock, and nothing here judges a timing. Callers owe it one rule:
 //! **the `now` given with a packet is read after that packet was received, and packets that a call hands out

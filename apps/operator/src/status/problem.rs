@@ -11,7 +11,7 @@ pub struct Problem {
     message: String,
 }
 
-/// Scripts match on these names, and each has an entry in docs/runbook.md.
+/// Scripts match on these names, and each has an entry in docs/reference/runbook.md.
 #[derive(Clone, Copy, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {

@@ -1,4 +1,4 @@
-//! What the witnesses remember of each replicated group, and how they show it. docs/replication.md has the arguments.
+//! What the witnesses remember of each replicated group, and how they show it. docs/internals/replication.md has the arguments.
 
 mod epoch;
 mod reading;

@@ -36,7 +36,7 @@ pub struct Costs {
 }
 
 /// Counts are of the offers of the scored time, each once, and shares are of all those offered, refusals and time-outs
-/// included. A figure with nothing to measure is null. `docs/judge.md` defines each field.
+/// included. A figure with nothing to measure is null. `docs/internals/report.md` defines each field.
 #[derive(Debug, Clone, Serialize)]
 pub struct Report {
     pub offered: u64,
