@@ -1,6 +1,6 @@
 # What an independent test of the archive found
 
-The test listed the promises of [the manual](../docs/archive.md), read the code against each, and then tried each doubt on real processes.
+The test listed the promises of [the manual](../docs/reference/stores.md#the-archive), read the code against each, and then tried each doubt on real processes.
 Random faults lost nothing. The worst finds each took a sequence of an operator's steps, or a long absence.
 
 ## The finds

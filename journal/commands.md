@@ -22,7 +22,7 @@ The script first reported each command's peak memory. A child inherits Python's 
 
 Development builds on four cores of a busy machine, one run each.
 
-**Bundles.** Each receipt carries 4.5 kB, nearly all of it shared with its neighbours. Past 1,000 receipts they are now [packed](../docs/receipts.md#an-exported-receipt).
+**Bundles.** Each receipt carries 4.5 kB, nearly all of it shared with its neighbours. Past 1,000 receipts they are now [packed](../docs/reference/receipts.md#an-exported-receipt).
 A story of 71,992 takes 3.1 MB where its export takes 327, a hundredth. Writing it took 2.3 s against the export's 1.4, and checking it 2.3 against 1.7.
 
 | Tried on 3,899 receipts of many clients, 16.1 MB | MB | s |

@@ -51,7 +51,7 @@ Of the seven points lost at scale 10, the lab's lateness explains about three. [
 | `fenwater-no-landmarks`, 411 and 412 | 0.1, 40 s | | 73.3%, 73.6% | 71%, 72% |
 
 Scale 0.1 ran on 8 cores. Of those sent, from 98.4% to 99.2% proved. At scale 1 the ceiling is a sample, which moves a run's share by up to half a point. In the run of 90.2%, a bureau
-[could not confirm its place](../docs/operators.md#landmarks-and-endpoints) during a hijack, and carried nothing for about 10 s.
+[could not confirm its place](../docs/reference/anchors.md) during a hijack, and carried nothing for about 10 s.
 
 The ceiling trusts every relay's true place, with no radii and bare outlines, which a sound proof cannot. Most of what a better planner could add is for clients with under 1 ms of slack. Jitter spoils a tenth to a half of
 their round trips, and the remote ones use up their few circuits, so a long run proves less than a short one. [The journal](share.md) has the account.
@@ -363,7 +363,7 @@ checkout enables. For `cargo install --git`, set `RUSTFLAGS='--cfg curve25519_da
 | Side by side | 108 MB/s | 23 minutes | 110 MB/s |
 | 100 ms apart | 46 MB/s | 54 minutes | 60 MB/s |
 
-Without an [archive](../docs/archive.md), the operator must add a shard every 31 hours at full load to keep within that.
+Without an [archive](../docs/reference/stores.md#the-archive), the operator must add a shard every 31 hours at full load to keep within that.
 With one, a replica that was set to keep 0.5 GB held 0.43 GB of a log of 70 million receipts. On four shared cores and a development build, that audit took 2.1 to 2.4 s. [The journal](archive.md) has the rest.
 
 ### Faults in 0.5.0

@@ -41,7 +41,7 @@ A round trip costs 754 to 808 µs of CPU over all nodes, and the reference's 1,2
 | Positions not fixed, and just confirmed; a compiler ran beside it | 11,736 | 34.0% | 46.8% |
 | No steady landmark | 8,397 | 20.8% | 47.4% |
 
-A position that is not fixed [grows](../docs/reporters.md#your-position), so that row is a best case.
+A position that is not fixed grows, so that row is a best case.
 
 ### On clean links
 

@@ -28,7 +28,7 @@ A file counts by reading its first byte in place, since a file under `/proc` has
 ## `verify --file`
 
 The old rule matched the ends of paths, and looked on the disk for a folder that seemed to be an item's. The new one has
-[four rows](../docs/newsroom.md#certificates) and a third answer: exit 2, with the `--as` to give.
+[four rows](../docs/reference/items.md#certificates) and a third answer: exit 2, with the `--as` to give.
 
 "Any file under the certificate's folder is checked by its own path" was too wide. People put a certificate and a photo in one folder, as the manual does, and
 `photo.jpg` is no path of any item. So only `message.txt` and what lies in `files/` count as having a path. A link there counts by its own name, or a link to

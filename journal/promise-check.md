@@ -632,7 +632,7 @@ The scripts of the rows marked † are not in this repository.
 | † Every command of reporters and editors, over five sites, 831 | 138, with cuts, detours and reboots; 158 signals to clients | 1,113 commands and 11,769 receipts, by 91 rules. The checker caught all 33 doctored copies of this record. |
 | † The same with one long fault at a time, which commands must work through, 832 | 3 long ones, 23 others; 194 signals | 1,488 commands and 18,779 receipts, by 80 rules |
 | † The operator's orders and changes of members, 833; with restores, 834; with an archive too, 835 | 68, 63 and 56, with wrong dates; 4 restores | 2,395 saved receipts and 166 audits over 11 days each, by 23 rules |
-| † A used network of 0.7.0, upgraded by [the steps](../docs/upgrades.md#from-07) | The loss of all of an inbox's stores; 4 restores of every group | All 762 receipts and 65 stored items were read back; 216 checks |
+| † A used network of 0.7.0, upgraded by [the steps](../docs/reference/upgrades.md#from-07) | The loss of all of an inbox's stores; 4 restores of every group | All 762 receipts and 65 stored items were read back; 216 checks |
 | `power.py`, in namespaces †, 841 | 13 power cuts that dropped unsynced writes, 3 of them of all twelve hosts | 2,167 receipts called saved, 2,787 messages and files called stored, 528 items |
 
 `suspended.py` took 612 s, since each restore now waits 18 s. The 600 s timeout that was put around it was held off, so its exit code was lost. It ended with "Every promise held".
