@@ -135,7 +135,7 @@ Real runs here are of development builds on a busy machine.
 | At ten times the load, the share is within 2 points, through a burst and a lost site | **Not reached** | It [fell 7 points](power-and-hosts.md) in 0.7.0. |
 | An hour at full size, which traces the growing memory and the silent shard | **Not reached** | |
 | A README of 700 words, and open bugs on their own page | Met | |
-| A manual by reader, in 40,000 words | **Not reached** | |
+| A manual by reader, in 40,000 words | Met | About 39,000 with the README, from 79,700 |
 | The performance page has only this release's figures | **Not reached** | |
 | CI is steady, and under 30 minutes | Met for its time | 25 minutes. About eleven seeded tests fail on some other seeds. |
 | Fault tests move from the wall clock to virtual time | **Not reached** | |
