@@ -57,3 +57,26 @@ fn she_is_told_beforehand_and_may_send_anyway_and_the_operator_learns_nothing_of
     fs::write(network.path("sites.txt"), "Lisbon, PT\nAtlantis, XX\n").unwrap();
     network.run(&["admin", "advise", "sites.txt"]).fails(2, "line 2");
 }
+
+#[test]
+fn sites_are_chosen_for_expected_reporters_before_there_is_a_network() {
+    let nothing = Network::empty(common::own_ip(), env!("CARGO_BIN_EXE_alibi").into());
+    let advise = |groups: &str| {
+        fs::write(nothing.path("expected.toml"), groups).unwrap();
+        nothing.run(&["admin", "advise", "sites.txt", "--reporters", "expected.toml", "--choose", "5", "--json"])
+    };
+    fs::write(nothing.path("sites.txt"), "Helsinki, FI\nLisbon, PT\nSydney, AU\n").unwrap();
+    let group =
+        |at: &str, never: &str, count: u32| format!("[[group]]\nat = {at:?}\nnever = {never:?}\ncount = {count}\n");
+    // Nothing can serve those who are in the country that they name.
+    let groups = [group("Braga, PT", "Russia", 40), group("Melbourne, AU", "Peru, ID", 7), group("Braga, PT", "PT", 3)];
+    let told: Value = serde_json::from_str(&advise(&groups.concat()).ok()).unwrap();
+    let chosen =
+        Vec::from_iter(told["chosen"].as_array().unwrap().iter().map(|it| {
+            format!("{} {} {}", it["add"].as_str().unwrap(), &it["name"].as_str().unwrap()[..6], it["serves"])
+        }));
+    assert_eq!((&told["refused"], chosen), (&json!(50), vec!["bureau Lisbon 40".into(), "bureau Sydney 7".into()]));
+
+    advise(&(groups[0].clone() + &group("Atlantis, XX", "RU", 1))).fails(2, "group 2");
+    advise(&(groups[0].clone() + "link = \"5g\"\n")).fails(2, "mobile");
+}

@@ -1,4 +1,4 @@
-//! `alibi admin advise`: where landmarks, bureaus and volunteers would serve the most refused reporters.
+//! `alibi admin advise`: where landmarks, bureaus and volunteers would serve the most reporters.
 
 use std::cmp::Reverse;
 use std::io::{Write, stdout};
@@ -6,9 +6,12 @@ use std::path::{Path, PathBuf};
 
 use alibi_base::{BadInput, files};
 use alibi_operator::Session;
-use alibi_places::{Location, locate};
-use alibi_planner::{Addition, Gains, Siting};
-use serde::Serialize;
+use alibi_places::{Location, locate, parse_countries};
+use alibi_planner::{Addition, Expected, Gains, Siting};
+use alibi_proof::Policy;
+use serde::{Deserialize, Serialize};
+
+use super::reporter::forecast::Link;
 
 #[derive(Clone, clap::Args)]
 pub struct Advise {
@@ -17,6 +20,12 @@ pub struct Advise {
     /// Choose up to so many landmarks and bureaus, each for what it adds to those before it
     #[arg(long, default_value_t = 0, value_name = "COUNT")]
     choose: u8,
+    /// Plan a network that does not exist yet, for the reporters in this TOML file
+    ///
+    /// Each [[group]] has `at` and `never`, as for `alibi join`. It may have a `count` (1) and a `link`, which is wired,
+    /// wifi (the default) or mobile. Every site is supposed to have volunteers, and any bureau will do.
+    #[arg(long, value_name = "FILE")]
+    pub reporters: Option<PathBuf>,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -48,9 +57,18 @@ struct Site<'a> {
 }
 
 impl Advise {
-    pub async fn run(self, session: Session) -> anyhow::Result<()> {
+    pub async fn ask_planners(&self, session: Session) -> anyhow::Result<()> {
+        self.tell(async |siting| session.gains(siting).await).await
+    }
+
+    pub async fn plan_for(&self, reporters: &Path) -> anyhow::Result<()> {
+        let expected = read_expected(reporters)?;
+        self.tell(async |siting| Ok(siting.gains_for(&expected))).await
+    }
+
+    async fn tell(&self, ask: impl AsyncFn(&Siting) -> anyhow::Result<Gains>) -> anyhow::Result<()> {
         let sites = read_sites(&self.sites)?;
-        let advice = advise(&sites, self.choose.into(), async |siting| session.gains(siting).await).await?;
+        let advice = advise(&sites, self.choose.into(), ask).await?;
         Ok(if self.json { writeln!(stdout(), "{}", serde_json::to_string(&advice)?) } else { advice.print() }?)
     }
 }
@@ -90,7 +108,13 @@ impl Site<'_> {
 impl Advice<'_> {
     fn print(&self) -> std::io::Result<()> {
         let (Self { refused, withheld, chosen, sites }, mut out) = (self, stdout());
-        writeln!(out, "About {refused} refused reporters were weighed, and {withheld} in small groups were left out.")?;
+        match withheld {
+            0 => writeln!(out, "About {refused} reporters who cannot prove yet were weighed.")?,
+            _ => writeln!(
+                out,
+                "About {refused} refused reporters were weighed, and {withheld} in small groups were left out."
+            )?,
+        }
         for Choice { name, add, serves } in chosen {
             writeln!(out, "Add a {add} at {name}, for about {serves} of them.")?;
         }
@@ -120,6 +144,47 @@ fn read_sites(path: &Path) -> Result<Vec<Location>, BadInput> {
     let site =
         |(number, line): (u32, &str)| locate(line).map_err(|why| files::blame(path, format!("line {number}: {why}")));
     lines.into_iter().map(site).collect()
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Groups {
+    group: Vec<Group>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Group {
+    at: String,
+    never: String,
+    count: Option<u32>,
+    #[serde(default)]
+    link: Link,
+}
+
+impl Group {
+    fn expected(self) -> Result<Expected, BadInput> {
+        Ok(Expected {
+            town: locate(&self.at)?.point,
+            policy: Policy::new(parse_countries(&self.never)?, false),
+            last_mile: self.link.last_mile().0,
+            reporters: self.count.unwrap_or(1),
+        })
+    }
+}
+
+fn read_expected(path: &Path) -> Result<Vec<Expected>, BadInput> {
+    let Groups { group: groups } = files::read_toml(path)?;
+    if !(1..=Gains::MOST_WEIGHED).contains(&groups.len()) {
+        return Err(files::blame(
+            path,
+            format!("it has {} groups; give from 1 to {}", groups.len(), Gains::MOST_WEIGHED),
+        ));
+    }
+    let expected = |(number, group): (u32, Group)| {
+        group.expected().map_err(|why| files::blame(path, format!("group {number}: {why}")))
+    };
+    (1..).zip(groups).map(expected).collect()
 }
 
 #[cfg(test)]

@@ -109,7 +109,7 @@ pub enum Action {
         #[arg(long, value_name = "log-N", value_parser = shard_number)]
         instead_of: Option<u16>,
     },
-    /// Say where one more landmark or bureau would serve the most reporters who are refused
+    /// Say where landmarks and bureaus would serve the most reporters, who are refused or expected
     Advise(advise::Advise),
     /// Take out the last shard, if it has never started
     RemoveShard {
@@ -276,6 +276,9 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             }
             return Ok(if status.healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE });
         }
+        Command::Admin {
+            action: Action::Advise(ref asked @ advise::Advise { reporters: Some(ref file), .. }), ..
+        } => asked.plan_for(file).await?,
         Command::Admin { folder: FolderArg { home }, action } => loop {
             let folder = Folder::open(&home)?;
             let (keys, may_repeat) = (folder.network.operator_keys.len(), !matches!(action, Action::ChangeKeys { .. }));
@@ -366,7 +369,7 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
         }
         Action::RemoveShard { shard } => session(folder)?.remove_shard(shard).await?,
         Action::Disown(asked) => asked.run(session(folder)?).await?,
-        Action::Advise(asked) => asked.run(session(folder)?).await?,
+        Action::Advise(asked) => asked.ask_planners(session(folder)?).await?,
         Action::Resurvey(asked) => asked.run(session(folder)?).await?,
         Action::ReplaceReplica { old, new } => {
             let session = session(folder)?;

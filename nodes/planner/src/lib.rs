@@ -24,4 +24,4 @@ pub use hub::sample_feedback;
 pub use map::{Alarm, Area, Briefing, Map, Report, Way};
 pub use node::run;
 pub use planners::{Planners, own_and_others, ranked};
-pub use planning::{Addition, Demand, Gains, Lot, Planning, Settings, Settings as Config, Siting};
+pub use planning::{Addition, Demand, Expected, Gains, Lot, Planning, Settings, Settings as Config, Siting};

@@ -31,21 +31,31 @@ pub struct Forecast {
     policy: PolicyChange,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum Link {
+#[derive(Clone, Copy, Default, clap::ValueEnum, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Link {
     Wired,
+    #[default]
     #[value(alias = "wi-fi")]
+    #[serde(alias = "wi-fi")]
     Wifi,
     Mobile,
 }
 
+impl Link {
+    /// With its name in a sentence.
+    pub fn last_mile(self) -> (LastMile, &'static str) {
+        match self {
+            Self::Wired => (LastMile::Wired, "a wired connection"),
+            Self::Wifi => (LastMile::Wifi, "Wi-Fi"),
+            Self::Mobile => (LastMile::Mobile, "a mobile connection"),
+        }
+    }
+}
+
 pub async fn run(Forecast { from, link, home, way_in, json, policy }: &Forecast) -> anyhow::Result<ExitCode> {
     let (place, reporter) = (locate(from)?, home.reporter()?);
-    let (last_mile, link) = match link {
-        Link::Wired => (LastMile::Wired, "a wired connection"),
-        Link::Wifi => (LastMile::Wifi, "Wi-Fi"),
-        Link::Mobile => (LastMile::Mobile, "a mobile connection"),
-    };
+    let (last_mile, link) = link.last_mile();
     let profile = Profile {
         hint: Some(Disc::coarse(place.point).centre.into()),
         bureaus: Bureaus::Any,

@@ -4,7 +4,7 @@ mod anyway;
 mod app;
 mod doctor;
 mod errands;
-mod forecast;
+pub mod forecast;
 mod json;
 mod lock;
 mod mail;

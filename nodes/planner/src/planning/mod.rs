@@ -36,7 +36,7 @@ use self::scene::{Predicted, Scene};
 use self::score::{FAIR_SLACK, LEAST_SLACK, ROOMY_SLACK};
 use self::search::Search;
 use self::setting::Setting;
-pub use self::siting::{Addition, Demand, Gains, Lot, Siting};
+pub use self::siting::{Addition, Demand, Expected, Gains, Lot, Siting};
 use self::whereabouts::{Basis, Whereabouts};
 use crate::map::{Map, Node, Outlook, TICK_US, Traffic};
 use alibi_protocol::advice::{Answer, Cause, Plan, Purpose, Refusal, Request, Route};

@@ -13,17 +13,15 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::Planning;
 use super::forecast::Forecaster;
 use super::setting::Setting;
 use super::whereabouts::{Basis, Whereabouts};
-use crate::map::{Area, Map, Traffic};
+use super::{Planning, Settings};
+use crate::map::{Area, Map, Spot, Traffic};
 
 /// A group counts only once it has shown so many lots, and so has at least so many reporters.
 const FEWEST_LOTS: u32 = 5;
 const MOST_GROUPS: usize = 100_000;
-/// Only the largest are weighed, which bounds the work.
-const MOST_WEIGHED: usize = 2_000;
 /// A group is counted afresh after this long.
 const COUNTED_S: u32 = 7 * 86_400;
 const SWEEP_EVERY_S: u32 = 3_600;
@@ -90,6 +88,8 @@ pub struct Gains {
 
 impl Gains {
     pub const MOST_SITES: usize = 256;
+    /// Only so many groups, the largest, are weighed, which bounds the work.
+    pub const MOST_WEIGHED: usize = 2_000;
 }
 
 impl Lots {
@@ -141,25 +141,50 @@ impl Demand {
 
     /// What each addition would gain by itself, beside those that are taken as made. It takes seconds, so `map` is a
     /// [`Map::sketch`], and `planning` is no other's.
-    pub fn gains(&self, planning: &Planning, mut map: Map, Siting { sites, made }: &Siting) -> Gains {
+    pub fn gains(&self, planning: &Planning, map: Map, siting: &Siting) -> Gains {
         let mut groups = Vec::from_iter(self.0.lock().0.clone());
         groups.sort_by_key(|(_, lots)| lots.all().count_zeros());
         let large = groups.partition_point(|(_, lots)| lots.all().count_ones() >= FEWEST_LOTS);
-        let withheld = groups.drain(large.min(MOST_WEIGHED)..).map(|(_, lots)| reporters(lots.all())).sum();
+        let withheld = groups.drain(large.min(Gains::MOST_WEIGHED)..).map(|(_, lots)| reporters(lots.all())).sum();
+        let cases = groups.iter().flat_map(|(group, lots)| lots.cases(group)).collect();
+        Gains { withheld, ..siting.weigh(planning, map, cases) }
+    }
+}
 
-        let made = made.iter().take(Gains::MOST_SITES).zip(Gains::MOST_SITES..);
+/// Reporters whom the operator expects, before there is a network to refuse them. Any bureau will do.
+pub struct Expected {
+    pub town: Point,
+    pub policy: Policy,
+    pub last_mile: LastMile,
+    pub reporters: u32,
+}
+
+impl Siting {
+    /// The gains where there is no network yet, but each site has volunteers. Links are as slow as a planner first supposes.
+    pub fn gains_for(&self, expected: &[Expected]) -> Gains {
+        let (planning, mut map) = (Planning::new(Settings::default()), Map::default());
+        let volunteers = self.sites.iter().zip(2 * Gains::MOST_SITES..);
+        volunteers.flat_map(|(&site, number)| Addition::Volunteers.at(site, number)).for_each(|entry| map.list(&entry));
+        let group = |it: &Expected| Group { area: Spot::from(it.town).area, policy: it.policy.clone(), bureau: None };
+        let groups = Vec::from_iter(expected.iter().map(group));
+        let case =
+            |(group, it): (_, &Expected)| Case { group, last_mile: it.last_mile, reporters: it.reporters as f32 };
+        self.weigh(&planning, map, groups.iter().zip(expected).map(case).collect())
+    }
+
+    fn weigh(&self, planning: &Planning, mut map: Map, mut cases: Vec<Case>) -> Gains {
+        let made = self.made.iter().take(Gains::MOST_SITES).zip(Gains::MOST_SITES..);
         made.flat_map(|(&(site, addition), number)| addition.at(site, number)).for_each(|entry| map.list(&entry));
-        let mut cases = Vec::from_iter(groups.iter().flat_map(|(group, lots)| lots.cases(group)));
         cases.retain(|case| !case.is_served(planning, &map, &[], None));
 
-        let sites = &sites[..sites.len().min(Gains::MOST_SITES)];
+        let sites = &self.sites[..self.sites.len().min(Gains::MOST_SITES)];
         let all = |addition: Addition| Vec::from_iter((0..).zip(sites).map(|(number, &it)| addition.at(it, number)));
         let by_addition = Addition::ALL.map(|addition| match addition {
             Addition::Volunteers => by_volunteers(planning, &mut map, &cases, &all(addition)),
             _ => by_anchors(planning, &mut map, &cases, &all(addition).concat()),
         });
         let sites = (0..sites.len()).map(|site| by_addition.each_ref().map(|gains| gains[site])).collect();
-        Gains { refused: count(cases.iter()), withheld, sites }
+        Gains { refused: count(cases.iter()), withheld: 0.0, sites }
     }
 }
 
