@@ -34,6 +34,12 @@ Its first five were Paris, Berlin, Nouakchott, Accra and Tel Aviv. The advice, o
 The search promised 42% on its own seeds, and the simulator proves 37.5% on seed 41. All seeds share one set of measured pings, so the sites are fitted to it.
 Never-twice gained most, from 25% to 43%. The first 64 have no landmark in Paris or Berlin, where two bureaus are.
 
+## Before there is a network
+
+`advise --reporters FILE` puts the operator's own list in place of the refused, and an empty map in place of the planners'. The weighing is the same code.
+Without relays no site serves anyone, so each site is given volunteers, and it cannot say where those are most wanted. It chooses one addition at a time, so it leaves out never-twice, which needs several at once.
+With 30 sites and eight choices it took 1.1 s for 30 groups, and 4.4 s for 2,000, in a development build on a busy machine. Its choices were not compared with those of `planning sites`.
+
 ## Sending anyway
 
 A circuit for this could have had terms that any time meets. I kept such terms from existing. The prover marks the circuit, and each of its claims has a reason and no times, so no log or auditor can judge it Proved.
