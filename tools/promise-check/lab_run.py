@@ -67,8 +67,14 @@ def read_table(path: Path) -> list[dict[str, str]]:
         return list(csv.DictReader(file))
 
 
+def is_unread(run: Path) -> bool:
+    """Whether the lab could not read its log back. That changes only the name of a failure."""
+    report = run / "report.json"
+    return report.exists() and "P3 is unchecked" in report.read_text()
+
+
 def read_history(runs: list[Path], verdicts: dict[str, str], findings: Findings) -> list[Trip]:
-    trips = []
+    trips, unread = [], any(map(is_unread, runs))
     for line in itertools.chain.from_iterable(read_lines(run / "history.jsonl") for run in runs):
         key, outcome = line["id"], line["outcome"]
         findings.counts[f"round trips: {outcome}"] += 1
@@ -77,7 +83,8 @@ def read_history(runs: list[Path], verdicts: dict[str, str], findings: Findings)
             continue
         if line["saved_us"] is not None:
             findings.counts["told saved"] += 1
-            findings.require(verdicts.get(key) == outcome, "P3: a saved receipt is in the log, with its verdict", key)
+            rule = "was read back" if unread and key not in verdicts else "is in the log, with its verdict"
+            findings.require(verdicts.get(key) == outcome, f"P3: a saved receipt {rule}", key)
         findings.require(outcome != "proved" or line["saved_us"] is not None, "P3: Proved means saved", key)
         findings.require(outcome != "unproved" or line["judged_us"] is not None, "P6: Unproved is counted", key)
         findings.require(verdicts.get(key) != "proved" or line["replied_us"] is not None, "P1: it had a reply", key)
@@ -150,16 +157,23 @@ def check_rests(circuit: list[Trip], findings: Findings) -> None:
     spoiled = [(place, trip) for place, trip in enumerate(pieces) if trip.is_spoiled_piece(None)]
     payload_us = sorted(at_us for trip in circuit for at_us in (trip.sent_us, trip.last_payload_us))
     probes = sorted((probe for trip in circuit for probe in trip.rests["probes"]), key=lambda probe: probe["came_us"])
+    rests_us = sorted(at_us for trip in circuit for at_us in trip.rests["began_us"])
+    # By rest: the cells of the largest piece that was Unproved when it began. One cell of each is its answer's.
+    largest = defaultdict[int, int](int)
+    for _, trip in spoiled:
+        rest = bisect.bisect_left(rests_us, trip.sent_us)
+        if rest == len(rests_us) or (trip.judged_us or 0) <= rests_us[rest]:
+            largest[rest] = max(largest[rest], trip.cells - 1)
     for count, among in REST_AFTER:
         for group in (spoiled[first : first + count] for first in range(len(spoiled) - count + 1)):
             if group[-1][0] - group[0][0] < among:
                 later = bisect.bisect_right(payload_us, max(trip.judged_us or 0 for _, trip in group))
-                wanted = min(math.ceil(trip.cells / 2) for _, trip in group)
+                rest = bisect.bisect_left(rests_us, group[0][1].sent_us)
+                wanted = max(1, min(trip.cells - 1 for _, trip in group), largest[rest])
                 has_rested = later == len(payload_us) or payload_us[later] >= passed_us(
                     probes, group[0][1].sent_us, wanted
                 )
                 findings.require(has_rested, "P6: a circuit rests until fresh probes are in time", group[0][1].id)
-    rests_us = sorted(at_us for trip in circuit for at_us in trip.rests["began_us"])
     findings.counts["rests"] += len(rests_us)
     for back, is_enough in ENOUGH_PROVED:
         for from_us, to_us in zip(rests_us, rests_us[back:], strict=False):

@@ -41,6 +41,7 @@ pub enum Fault {
     IdReused,
     RoutesMissing,
     FasterThanFibre,
+    ReceiptUnread,
 }
 
 impl Fault {
@@ -84,6 +85,7 @@ impl Fault {
             Self::IdReused => "P3: two round trips have one id",
             Self::RoutesMissing => "lab: a Proved round trip lacks its true routes",
             Self::FasterThanFibre => "lab: a round trip beat light in fibre",
+            Self::ReceiptUnread => "P3 is unchecked: the log could not be read back as far as a saved receipt",
         }
     }
 

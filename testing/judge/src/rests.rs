@@ -46,6 +46,13 @@ struct Piece {
     unproved_us: Option<(i64, i64)>,
 }
 
+impl Piece {
+    /// A probe has a cell each way, and all but one of a piece's cells go the same way.
+    fn probes(&self) -> u32 {
+        (self.cells - 1).max(1)
+    }
+}
+
 impl PieceUse {
     pub fn note(&mut self, sent: &Sent) {
         self.payload.extend([sent.sent_us, sent.last_payload_us].map(|at_us| (at_us, sent.id)));
@@ -79,12 +86,30 @@ impl PieceUse {
         let groups = DUE.iter().flat_map(|&(count, among)| {
             unproved.windows(count).filter(move |group| group[count - 1].0 - group[0].0 < among)
         });
+        let wanted = self.probes_wanted();
         groups.into_iter().find_map(|group| {
             let due_us = group.iter().filter_map(|(_, piece)| Some(piece.unproved_us?.0)).max()?;
-            // A probe has a cell each way, and a piece's longer direction has at least half of its cells.
-            let probes = group.iter().map(|(_, piece)| piece.cells.div_ceil(2)).min()?;
+            let least = group.iter().map(|(_, piece)| piece.probes()).min()?;
+            let probes = least.max(wanted[self.rests_before(group[0].1)]);
             self.payload_between(due_us, self.passed_us(group[0].1.sent_us, probes as usize).unwrap_or(i64::MAX))
         })
+    }
+
+    fn rests_before(&self, piece: &Piece) -> usize {
+        self.rests.began_us.partition_point(|&began_us| began_us < piece.sent_us)
+    }
+
+    /// For each rest, and for one more that may be due: those of the largest piece that was Unproved when it began.
+    fn probes_wanted(&self) -> Vec<u32> {
+        let mut wanted = vec![0; self.rests.began_us.len() + 1];
+        for piece in &self.pieces {
+            let rest = self.rests_before(piece);
+            let began_us = self.rests.began_us.get(rest).copied().unwrap_or(i64::MAX);
+            if piece.unproved_us.is_some_and(|(_, said_us)| said_us <= began_us) {
+                wanted[rest] = wanted[rest].max(piece.probes());
+            }
+        }
+        wanted
     }
 
     /// When so many probes in a row had first come back in time, of those that left from then on.

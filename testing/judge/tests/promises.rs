@@ -304,6 +304,17 @@ fn a_detour_that_is_unproved_breaks_nothing() {
 }
 
 #[test]
+fn a_log_that_cannot_be_read_to_its_end_fails_the_run_and_only_what_was_read_can_be_lost() {
+    let mut judge = Judge::new(world());
+    (0..3).for_each(|second| _ = judge.offer(&[trip(&honest(second))]));
+    judge.receipt(&receipt(&honest(0)));
+    judge.receipt(&receipt(&edited(1, |r| r.proved = false)));
+    let summary = judge.finish_unread();
+    assert_eq!([Fault::ReceiptLost, Fault::ReceiptUnread].map(|fault| summary.found(fault)), [1, 1]);
+    assert_eq!(summary.broken_promises().len(), 2);
+}
+
+#[test]
 fn lost_receipts_wrong_replies_and_impossible_records_are_caught() {
     let cases: [(Fault, Edit); 7] = [
         (Fault::ReceiptLost, |r| r.copies = 0),
@@ -409,8 +420,8 @@ fn a_count_fades_only_for_a_default_never_once_session_with_two_recent_stops() {
     assert_eq!((overruns(2, 10, 30, &large), overruns(2, 10, 29, &large)), (0, 1));
 }
 
-/// The faults in an upload of one piece a second, of four cells each. In the story, `.` is a Proved piece and `x` an Unproved
-/// one, `r` begins a rest, and `+` and `-` are probes that are in time and late.
+/// The faults in an upload of one piece a second, of two cells each. In the story, `.` is a Proved piece, `x` an Unproved
+/// one and `X` such a one of four cells. `r` begins a rest, and `+` and `-` are probes that are in time and late.
 fn faults_of_upload(story: &str, client: usize, never_twice: bool) -> Vec<Fault> {
     let mut world = World::clone(&world());
     world.clients.iter_mut().for_each(|client| client.uploads = true);
@@ -421,9 +432,10 @@ fn faults_of_upload(story: &str, client: usize, never_twice: bool) -> Vec<Fault>
             'r' => rests.began_us.push(left_us),
             '+' | '-' => rests.probes.push(Probe { left_us, came_us: left_us + 21_000, in_time: step == '+' }),
             _ => {
-                let mut record = if step == 'x' { unproved(second) } else { honest(second) };
+                let mut record = if step == '.' { honest(second) } else { unproved(second) };
                 (record.client, record.asked.never_twice) = (client, never_twice);
-                (record.sent.cells, record.sent.rests) = (4, std::mem::take(&mut rests));
+                // The answer has a cell too.
+                (record.sent.cells, record.sent.rests) = (if step == 'X' { 5 } else { 3 }, std::mem::take(&mut rests));
                 judge.offer(&[Trip { cargo: Some(Cargo { piece: Some([1; 8]), keys: Vec::new() }), ..trip(&record) }]);
             }
         }
@@ -439,6 +451,16 @@ fn unproved_pieces_must_rest_a_circuit_until_enough_fresh_probes_in_a_row_are_in
         assert_eq!(faults_of_upload(story, 0, false), [], "{story}");
     }
     for story in ["xxxx.", "xxxxr.", "xxxxr+.", "xxxxr+-+.", "++xxxx.", &"x...".repeat(21)] {
+        assert_eq!(faults_of_upload(story, 0, false), [Fault::PayloadInRest], "{story}");
+    }
+}
+
+#[test]
+fn a_rest_needs_a_probe_for_each_cell_of_the_largest_unproved_piece_since_the_last() {
+    for story in ["xXxxr++++.", "X.xxxxr++++.", "XXXXr++++.xxxxr++."] {
+        assert_eq!(faults_of_upload(story, 0, false), [], "{story}");
+    }
+    for story in ["XXXXr+++.", "xXxxr+++.", "X.xxxxr+++.", "xxxxr++.xxxXr+++.", "xxxX+++."] {
         assert_eq!(faults_of_upload(story, 0, false), [Fault::PayloadInRest], "{story}");
     }
 }

@@ -95,14 +95,15 @@ pub fn run(world: World, options: &Options) -> anyhow::Result<bool> {
     (measured.ready_s, measured.proving_s) = (ready_s, recorder.first_proved_ns.map(since_start_s));
     let crashed = stage.processes.crashed().into_iter();
     measured.crashed = crashed.map(|(id, status)| format!("{} ({status})", stage.cast.member(id).name)).collect();
-    let (findings, world) = (Findings { summary: recorder.judge.finish(), measured }, stage.world.clone());
+    let summary = if read.is_ok() { recorder.judge.finish() } else { recorder.judge.finish_unread() };
+    let (findings, world) = (Findings { summary, measured }, stage.world.clone());
     if let Some(split) = split {
         findings.save(&options.out)?;
         stage.linger(split.linger);
     }
     drop(stage);
     let held = findings.report(&world, &options.out)?;
-    read.context("cannot read the log back, so the report counts the unread receipts as lost")?;
+    read.context("cannot read the log back, so the unread receipts are unchecked")?;
     caught_up.map(|()| held)
 }
 
