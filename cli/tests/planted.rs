@@ -6,6 +6,7 @@
 
 mod common;
 mod lab_run;
+mod rolling;
 mod scratch;
 mod weakened;
 
@@ -49,23 +50,6 @@ fn lisbon_to_paris(countries: &[&str], max_unproved: u32, duration_s: f64) -> Wo
     world.events.clear();
     world.settings.duration_s = duration_s;
     world
-}
-
-/// Each of the cooperative's nodes in turn starts to speak as a later release may. Relays, the reporter and the editor stay behind.
-#[test]
-fn a_later_release_works_beside_this_one_at_every_step_of_its_upgrade() {
-    let mut network = common::Network::start();
-    network.join("ana");
-    network.add_editor("edna");
-    for name in network.names().into_iter().filter(|name| !name.starts_with("volunteer-")) {
-        network.kill(&name);
-        network.environment = Box::new(|_| vec![("ALIBI_PLANT", "LaterRelease".into())]);
-        network.start_node(&name);
-        network.environment = Box::new(|_| Vec::new());
-        network.await_status("All is well");
-        network.prove("ana", "harbour", &name);
-    }
-    network.run(&["audit", "--home", "edna", "--story", "harbour"]).ok();
 }
 
 /// The bug stands for a revoked reporter's own program, which only the endpoint can stop.

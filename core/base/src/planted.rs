@@ -83,7 +83,7 @@ pub enum Fault {
     /// A rest sends the endpoint no stop, or leaves a TCP connection open.
     RestUntold,
     RestKeepsTcp,
-    /// No bug: it speaks as a later release may, with an extra in every message.
+    /// No bug: it speaks as a later release may, with an extra in every message, and with new kinds of message and call.
     LaterRelease,
 }
 

@@ -40,6 +40,11 @@ pub fn write_with<E: Extra>(value: &impl Serialize, extra: Option<&E>) -> Vec<u8
     message
 }
 
+/// A message of a kind that no release has, if this build is to speak as a later one.
+pub fn planted_kind() -> Option<Vec<u8>> {
+    planted(Fault::LaterRelease).then(|| write(&(1_000_u32, "news")))
+}
+
 /// Reads a message of which this release knows no extra.
 pub fn read<T: DeserializeOwned>(message: &[u8]) -> Result<T, Malformed> {
     read_knowing(message, None).map(|(value, _)| value)

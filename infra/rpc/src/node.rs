@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::version::RELEASE;
-use alibi_base::{Hash, Identity, Peer, PublicKey};
+use alibi_base::{Hash, Identity, Peer, PublicKey, wire};
 use bytes::Bytes;
 use quinn::{Connection, ConnectionError, Endpoint, ServerConfig};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -239,10 +239,20 @@ impl Node {
         call: &C,
         timeout: Duration,
     ) -> Result<(C::Reply, Line), Error> {
+        if let Some(news) = wire::planted_kind() {
+            tokio::spawn(self.clone().call_as_a_later_release(peer, news, timeout));
+        }
         let awaited = Awaited { max_reply: C::MAX_REPLY, timeout, held_for: call.held_for() };
         let reply = self.exchange(peer, prefix, frame::encode(call, C::MAX_REQUEST)?.into(), awaited).await;
         let reply = reply.and_then(|(reply, line)| Ok((frame::decode(reply)?, line)));
         reply.inspect_err(|error| self.0.misunderstandings.note(peer, C::NAME, error))
+    }
+
+    async fn call_as_a_later_release(self, peer: Peer, news: Vec<u8>, timeout: Duration) {
+        let awaited = Awaited { max_reply: 0, timeout, held_for: Duration::ZERO };
+        if let Err(error) = self.exchange(peer, &frame::Tag::default(), news.into(), awaited).await {
+            self.0.misunderstandings.note(peer, "a later release's call", &error);
+        }
     }
 
     pub(crate) async fn exchange(

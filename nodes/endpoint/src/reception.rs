@@ -304,7 +304,9 @@ impl Reception {
     /// If the circuit is gone or full, the message is lost like a packet, and the client asks again.
     pub fn tell(&mut self, circuit: Handle, message: &Down, due: Stamp) {
         self.tally.told(message);
-        let _lost = self.circuits.send_control(circuit, wire::write(message), due);
+        for bytes in [wire::write(message)].into_iter().chain(wire::planted_kind()) {
+            let _lost = self.circuits.send_control(circuit, bytes, due);
+        }
         let in_need = match message {
             Down::Lease(lease) => Duration::from_millis(lease.read_age_ms.into()) > leases::OLD_READ,
             other => matches!(other, Down::NoLease { .. } | Down::Plan { answer: None, .. }),

@@ -394,7 +394,9 @@ impl Circuit {
 
     /// Queues a control message. One that finds no room is as good as lost, and whoever asks asks again.
     pub fn say(&mut self, message: &Up, deadline: Stamp) {
-        self.wire.send_control(wire::write(message), deadline).ok();
+        for bytes in [wire::write(message)].into_iter().chain(wire::planted_kind()) {
+            self.wire.send_control(bytes, deadline).ok();
+        }
         // A cell holds two anchors' entries with their paths, or one and the head.
         self.wire.send_early(if let Up::Lease(request) = message { 1 + request.landmarks.len() as u8 / 2 } else { 1 });
     }
