@@ -18,4 +18,4 @@ Extras cost nothing until one is sent, and each says by its number's parity whet
 
 A message's id was already an optional tail, and became the first extra, at two bytes more. An endpoint used to drop a control message that it could not read, which a later client could not tell from a loss. It now declines it.
 
-**Not done.** A replicated command of a new kind still needs every replica upgraded first. The test restarts each node as a later release and sends between the steps, and not during them.
+**Not done.** A replicated command of a new kind still needs every replica upgraded first. [Under load](promise-check.md#a-rolling-upgrade-under-load), a message fails if it is in flight through a relay or an instance that stops.

@@ -848,3 +848,54 @@ The test of an endpoint's stalls was wrong: by its author's count the old pace f
 The hold of 25 ms in an overload became 0.5 s at the door and a p99 of 4 s in the simulator, by design.
 
 Not checked: full scale, a release build, power loss, `routes.py`, upgrades, Windows and macOS, the web exit, editors over TCP, and the `churn` and `rewind` worlds. The endpoint's batched turns ran only in the first check, and were then removed.
+
+## The four failures on `a16ebbed`, explained
+
+A stall of the disk had been guessed. To test that, each run got a file system of its own in memory, and its seed again. It was then stalled in one of two ways: every `fsync` was held, or the file system was frozen.
+The program was `fcad5b72`, which differs from `a16ebbed` only in the endpoints' advice. The scripts are not in this repository.
+
+**No receipt was lost in any stall, and the network came back by itself each time. One fault of the product's was found:** an audit fails after a short outage, at the moment when it ends.
+
+| Run and seed | Stall | Result |
+|---|---|---|
+| The lab, 8301 | Frozen for 32 s as the load began | The failed run's start: first proof after 55 s (then 50 s), and gaps of 24 s in saving and 21 s in replies (then 22 and 20 s). No promise broke. |
+| | 110 s, each way, from the load's end | The audit waited, and read all 25,346 and 25,986 saved receipts. |
+| | Syncs held for 160 s, twice | The failed run's end: the witnesses were silent, and 7,416 receipts went unread. In the second run the log was read again after the stall. That took 5 s, and none of 24,518 round trips lacked its saved receipt. |
+| `keeping.py`, 8323 | Frozen for 60 s | The same words as then, from a restore: "0 of the witnesses answered", each with "no reply in time". The script gives no command a second try, so it failed. |
+| | Syncs held for 25 s, and for 60 s | It passed. No operator's command gave up in them. |
+| The third network, 8361 | Syncs held for 110 s from its start, and for 75 s | Not healthy within the set-up's 60 s, as then. The second named `archive_down`, as then, in other words. |
+| | The same for 40 s | Healthy by itself, a few seconds after the stall |
+| Every command, 8351 | Syncs held for 35 s | No rule broke. |
+| | Frozen for 35 s | Two rules broke: see below. |
+
+### The audit's stale error
+
+A stalled witness gives "no reply in time". The failed lab run said "unreachable", and nothing in the runs beside it suggests a stall of over two minutes. So the guess alone did not explain it.
+Reading the code did. An editor gives the witnesses 10 s, and then asks the directory, for about 20 s. If both come back in that second wait, she is told the witnesses' old error, and her two minutes are not used.
+With the directory and the witnesses paused for 13, 18, 25 or 45 s, an audit failed as they resumed, in that run's very words. For 5 and 35 s it read the log.
+
+One thing was not reproduced. In the failed run the lab's own packets were 348 ms late on average, against 6 to 47 ms here. So whole processes were probably held up then, and not only their writes. What held them is not known.
+
+### What the checkers had wrong
+
+| Checker | It was | It is |
+|---|---|---|
+| The judge and `lab_run.py` | Receipts that could not be read back counted as lost. | They fail the run as unread. One that was read with another verdict is still lost. |
+| The same | A rest needed half as many probes as its smallest spoiled piece had cells. | It needs as many as the largest had, as the manual says. The product met that in 681 simulated rests. |
+| Every command: `send-file` | Exit 0 needed every attempt closed. | That, or else `--accept-proved-content`, Proved content and no never-twice. The earlier attempt had been killed, which the manual allows under that option. |
+| Every command: a posted item | The editors fetched before the last `outbox`, so a late item looked lost. | They fetch again. A late item still fails the run, as late. That one went under never-twice from Nairobi on starved cores, with 170 Unproved round trips. |
+| Every command: an audit's patience | Any early error with the word "directory" broke the rule, also one that only names a way to the witnesses. | That phrase is passed over. A new rule allows an audit to blame the witnesses only while they are down. |
+
+The other rule that broke under the freeze was that a session closes unless it was killed. A proxy got Ctrl-C while its own disk was frozen, and ended itself after 25 s, as it is built to.
+It had called none of the missing receipts saved, and its session shows as cut short. That rule stays, since the usual runs do not freeze a reporter's disk.
+
+## A rolling upgrade under load
+
+The later release adds a field to every message, and sends a new kind of control message each way and a new kind of call. It was rolled through five sites by the manual's steps, in 42 restarts.
+Half of the volunteers and all nine reporters stayed behind, and sent without a pause.
+
+**Three of 867 messages failed, and none of 101 files and items.** Each of the three overlapped the restart of a relay or an instance. One was delivered but Unproved, and two "may have arrived". Nothing was lost, doubled or told wrongly.
+So the aim of no failed send is met for `post` and `send-file` with `--accept-proved-content`, and missed for `send`. To meet it, a node that is told to stop would have to finish its round trips first.
+
+The test in `cli/tests/rolling` sends files through every restart, and messages through all but the instant at which a relay or an instance stops.
+It failed when the endpoint, the client or a node's calls were made to end on the new kind. It passed 18 times in 18 on two cores, in 30 to 90 s: alone, three at once, and under `tools/stall`.
