@@ -88,3 +88,12 @@ The longest holds were two clients' with documents of 60 kB. One offered more th
 |---|---|
 | Three times the growth after a long queue | 733, against 737 |
 | One who has sped up is never cut below her usual rate | 10%, 4% and 9% more, and 2% less, on four seeds. The whole run gained 1%, and a fuller machine nothing, so it was not kept. |
+
+## With Tor's bandwidths
+
+`bench/peak.py deaths` on real processes held offers for 2.2 s at p99 at `fcad5b72`, with 6.8% refused as `Busy`. An earlier build had 0.4 s on another seed, so I suspected the endpoints' advice.
+The simulator, where no processor is ever busy, shows the same on seed 2 with Tor's bandwidths: 2.3 s, and 11.9%. Its calm day at that size already refuses 8.2% as `Busy`, and holds offers for 89 ms.
+
+Of 1,669 holds over a second, 882 were one client's, and hers began before any death. She offers 31 messages a second, and both her circuits enter by a relay of 260 cells a second.
+One lost cell left her with no circuit for 9 s. She then caught up as slowly as that relay asks, which took 35 s. Another heavy sender waited 8.9 s after her relay died, and was level 12 s later.
+So at a tenth of the size, that p99 mostly says whether a seed gives a heavy sender a small relay. Why the new circuits took 9 s was not traced, and the earlier build was not run on this seed.
