@@ -24,7 +24,7 @@ DIVIDED = {
     "planner": [f"{what} a second" for what in ["requests", *ANSWERS, *(f"µs on {kind}" for kind in ANSWERS)]],
     "log": ["receipts a second"],
 }
-UNDIVIDED = {"cells a second", "bytes of roster"}
+UNDIVIDED = {"cells a second"}
 # Clients cause only a part of these, or only up to a limit, so neither the count nor its multiple would be right.
 MIXED = {"small packets a second", "reports of circuits a second", "µs on reports of circuits a second"}
 LIMITS = {
