@@ -24,6 +24,10 @@ const MOST_DEBT: f32 = 0.7;
 const PATIENCE_S: f32 = 0.5;
 /// She heeds her endpoint for so long after a queue of her own.
 const HEEDS: Duration = Duration::from_secs(60);
+/// While the load does not fit, the share stays under this. It then takes half a minute to grow out of the limit.
+const FULL_BELOW: f32 = 1.1;
+/// Once the load fits, clients build the standbys that they have put off over this time. All at once would queue again.
+const STANDBYS_OVER: Duration = Duration::from_secs(30);
 /// After her program was stopped, she keeps to this share for so many times as long, up to this.
 const AFTER_A_STALL: (f32, u32, Duration) = (1.5, 4, Duration::from_secs(4));
 
@@ -39,6 +43,9 @@ pub struct Door {
     is_advice_new: bool,
     heeds_until: Stamp,
     stalled_until: Stamp,
+    /// When she last heard that the network is full, and for how long after that she builds no standby.
+    full_at: Option<Stamp>,
+    standby_wait: Duration,
 }
 
 impl Door {
@@ -48,6 +55,15 @@ impl Door {
 
     pub fn is_in_a_crowd(&self, now: Stamp) -> bool {
         self.share_in_a_crowd(now).is_some()
+    }
+
+    /// Whether she is in one, and its load does not fit yet.
+    pub fn is_network_full(&self, now: Stamp) -> bool {
+        self.share_in_a_crowd(now).is_some_and(|share| share < FULL_BELOW)
+    }
+
+    pub fn affords_standby(&self, now: Stamp) -> bool {
+        !self.is_network_full(now) && self.full_at.is_none_or(|then| then + self.standby_wait <= now)
     }
 
     /// Whether her endpoint's latest word was of a queue that many share.
@@ -84,6 +100,9 @@ impl Door {
 
     pub fn advised(&mut self, advice: Advice, now: Stamp) {
         self.is_advice_new = true;
+        if self.is_network_full(now) {
+            self.full_at = Some(now);
+        }
         if advice != self.advice {
             self.update(now);
             self.advice = advice;
@@ -93,6 +112,9 @@ impl Door {
     pub fn met_queue(&mut self, turn: &mut Turn) {
         self.update(turn.now);
         self.heeds_until = turn.now + HEEDS;
+        if self.standby_wait.is_zero() && self.advice.share().is_some() {
+            self.standby_wait = turn.shared.random.random_range(Duration::ZERO..STANDBYS_OVER);
+        }
         // What all have saved up would leave together, and fill the queue again.
         if self.is_queue_shared() {
             self.cells = self.cells.min(turn.shared.random.random_range(0.0..MOST_LEFT));
@@ -200,6 +222,21 @@ mod tests {
     fn a_lone_message_waits_for_its_turn_under_any_advice() {
         let mut door = door(1, Some(0.01), true);
         assert!(offer(&mut door, 1, 30..70).0 > 4 && door.admits(0, true, at(70)) && !door.admits(3, true, at(70)));
+    }
+
+    #[test]
+    fn once_the_load_fits_a_crowd_builds_its_standbys_a_few_at_a_time() {
+        let shared = &mut DriverState::new(Vec::new(), StdRng::seed_from_u64(1));
+        let waits_s = Vec::from_iter((0..600).map(|_| {
+            let mut door = Door::default();
+            door.advised(Advice::new(Some(1.0), true), at(0));
+            door.met_queue(&mut Turn::new(at(0), shared));
+            assert!(!door.affords_standby(at(40)));
+            door.advised(Advice::new(Some(1.2), false), at(40));
+            assert!(door.is_in_a_crowd(at(40)) && !door.is_network_full(at(40)));
+            (0..=30).find(|seconds| door.affords_standby(at(40 + seconds))).unwrap()
+        }));
+        assert!((0..=30).all(|second| waits_s.iter().filter(|&&it| it == second).count() < 60));
     }
 
     #[test]

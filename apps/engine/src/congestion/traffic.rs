@@ -102,7 +102,7 @@ impl Traffic {
         self.door.is_in_a_crowd(now) || now < self.expects_queues_until
     }
 
-    /// Whether packets are scarce, so that claims should wait longer for a ride.
+    /// Whether a queue may spoil many round trips, so that their claims should share cells.
     pub fn is_thrifty(&self, now: Stamp) -> bool {
         self.door.is_in_a_crowd(now) || self.queues.has_met_one(now)
     }

@@ -46,7 +46,7 @@ impl Core {
         // An upload soon needs its standby, for rests and for a roomier circuit.
         let sent =
             self.session.as_ref().map_or(0, Session::sent) * if self.traffic.pace.holds_pieces() { 10 } else { 1 };
-        let is_affordable = !self.traffic.door.is_in_a_crowd(turn.now)
+        let is_affordable = self.traffic.door.affords_standby(turn.now)
             && !self.traffic.pace.is_too_narrow_to_share()
             && self.progress.chooser.as_ref().is_some_and(|chooser| chooser.affords_standby(turn.now));
         (self.phase == Phase::Open || !self.offers.waiting.is_empty())

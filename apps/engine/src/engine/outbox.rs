@@ -40,10 +40,11 @@ const LEEWAY: Duration = Duration::from_millis(250);
 const CELLS_A_RUN: u32 = 100;
 /// How long claims gather while keys wait for them, and fewer than so many runs are on their way.
 const PROMPT: (Duration, usize) = (Duration::from_millis(50), 2);
-/// After a queue packets are scarce, so a run may leave this much later, and she may be told this much later. See `journal/riding.md`.
+/// While the network is full, a run may leave this much later, and she may be told this much later. So may one with an
+/// Unproved round trip after any queue. See `journal/after-the-crowd.md`.
 const THRIFT: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(1_200)];
-/// The same for Unproved round trips and all-clears, which a crowd's queue gives everybody at once.
-const THRIFT_IN_A_CROWD: [Duration; 2] = [Duration::from_secs(2), Duration::from_millis(3_200)];
+/// The same for Unproved round trips and all-clears, which a full network gives everybody at once.
+const THRIFT_IN_A_CROWD: [Duration; 2] = [GATHER[1], TOLD_WITHIN];
 /// So many runs of Unproved round trips fit one cell, and count as one run.
 const RUNS_A_CELL: usize = 6;
 /// How long saving is expected to take, until it has been timed.
@@ -366,11 +367,12 @@ impl Outbox {
             return;
         }
         let (ride, now) = (circuit.ride(turn.now), turn.now);
-        let is_unhurried = (self.rhythm.sends_on(now) || traffic.door.is_in_a_crowd(now)) && self.stalls == 0;
-        let (is_thrifty, is_in_a_crowd) = (traffic.is_thrifty(now), traffic.door.is_in_a_crowd(now));
-        let thrift = |signed: &Signed| match is_thrifty {
-            true if is_in_a_crowd && signed.marks.iter().all(|mark| mark.counted) => THRIFT_IN_A_CROWD,
+        let (is_thrifty, is_full) = (traffic.is_thrifty(now), traffic.door.is_network_full(now));
+        let is_unhurried = (self.rhythm.sends_on(now) || is_full) && self.stalls == 0;
+        let thrift = |signed: &Signed| match is_full {
+            true if signed.marks.iter().all(|mark| mark.counted) => THRIFT_IN_A_CROWD,
             true => THRIFT,
+            false if is_thrifty && (signed.is_urgent() || signed.marks.is_empty()) => THRIFT,
             false => [Duration::ZERO; 2],
         };
         let leisure = |signed: &Signed| signed.leisure.filter(|_| is_unhurried);
