@@ -22,7 +22,7 @@ const QUEUE_LASTS: u32 = 4;
 /// How long a prompt answer vouches for the network.
 const QUICK_FOR: Duration = Duration::from_secs(3);
 const JUST_NOW: Duration = Duration::from_millis(300);
-const REMEMBERED: Duration = Duration::from_secs(10);
+pub(super) const REMEMBERED: Duration = Duration::from_secs(10);
 /// A queue stands once so many answers in a row have met it, over at least this time. Jitter and hiccups let some by.
 const STANDING: (u32, Duration) = (12, Duration::from_secs(2));
 /// A delay is the route's once so many late answers in a row, over at least this time, have had it to within this.

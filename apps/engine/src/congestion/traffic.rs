@@ -8,7 +8,7 @@ use super::budget::Budget;
 use super::door::Door;
 use super::own_link::OwnLink;
 use super::pace::Pace;
-use super::queues::{CROWD_QUEUE, Queues};
+use super::queues::{CROWD_QUEUE, Queues, REMEMBERED};
 use crate::Flow;
 use crate::turn::Turn;
 
@@ -39,6 +39,8 @@ pub struct Traffic {
     /// When any circuit last took a datagram.
     pub last_heard: Stamp,
     pub expects_queues_until: Stamp,
+    /// Until then she has lately met one queue after another.
+    pub queues_recur_until: Stamp,
 }
 
 impl Traffic {
@@ -50,6 +52,7 @@ impl Traffic {
 
     /// Takes an answer that was so much later than jitter explains, or would have been over a whole circuit.
     pub fn answered(&mut self, asked: Asked, delay: Duration, turn: &mut Turn) {
+        let had_met_one = self.queues.has_met_one(turn.now);
         let queue = self.queues.answered(delay, turn.now);
         if queue.is_zero() {
             self.budget.met_no_queue();
@@ -57,6 +60,9 @@ impl Traffic {
             self.door.met_queue(turn);
             if queue > CROWD_QUEUE {
                 self.expects_queues_until = turn.now + EXPECTED_FOR;
+                if had_met_one {
+                    self.queues_recur_until = turn.now + REMEMBERED;
+                }
             }
             if asked != Asked::Proved && queue > CROWD_QUEUE {
                 self.budget.met_queue(queue, turn);
@@ -105,6 +111,11 @@ impl Traffic {
     /// Whether a queue may spoil many round trips, so that their claims should share cells.
     pub fn is_thrifty(&self, now: Stamp) -> bool {
         self.door.is_in_a_crowd(now) || self.queues.has_met_one(now)
+    }
+
+    /// Whether the network is full. An endpoint with few clients cannot tell, so without advice she goes by her own answers.
+    pub fn are_packets_scarce(&self, now: Stamp) -> bool {
+        if self.door.is_in_a_crowd(now) { self.door.is_network_full(now) } else { now < self.queues_recur_until }
     }
 
     /// Whether the network's queues may be why her claims are not saved.

@@ -369,11 +369,11 @@ impl Outbox {
         let (ride, now) = (circuit.ride(turn.now), turn.now);
         let (is_thrifty, is_full) = (traffic.is_thrifty(now), traffic.door.is_network_full(now));
         let is_unhurried = (self.rhythm.sends_on(now) || is_full) && self.stalls == 0;
-        let thrift = |signed: &Signed| match is_full {
-            true if signed.marks.iter().all(|mark| mark.counted) => THRIFT_IN_A_CROWD,
-            true => THRIFT,
-            false if is_thrifty && (signed.is_urgent() || signed.marks.is_empty()) => THRIFT,
-            false => [Duration::ZERO; 2],
+        let is_scarce = traffic.are_packets_scarce(now);
+        let thrift = |signed: &Signed| match signed.marks.iter().all(|mark| mark.counted) {
+            true if is_full => THRIFT_IN_A_CROWD,
+            is_all_doubt if is_scarce || is_thrifty && (is_all_doubt || signed.is_urgent()) => THRIFT,
+            _ => [Duration::ZERO; 2],
         };
         let leisure = |signed: &Signed| signed.leisure.filter(|_| is_unhurried);
         let leaves_by = |it: &Signed| leisure(it).map_or(now.max(it.shares_until), |its| its.leaves_by + thrift(it)[0]);
