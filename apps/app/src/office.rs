@@ -9,6 +9,7 @@ use alibi_newsroom::loan::Lender;
 use alibi_newsroom::mail::{Host, Interrupted, Item, Mailbox, News, Outbox};
 use alibi_newsroom::transfer::Line;
 use alibi_newsroom::transfer::upload::Progress;
+use alibi_proof::Waiver;
 use alibi_protocol::mail::ItemId;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -215,9 +216,9 @@ impl Office {
         let anyway = self.ask_anyway.lock().take().is_some_and(|policy| policy == host.1);
         let (trouble, unproved) = match Mailbox::of(reporter).collect(Settings::default(), None, anyway, &host).await {
             Ok(mut collected) => {
-                self.show(|View { asking, .. }| {
-                    asking.waived = asking.waived.take().unwrap_or_default().and(&collected.waived).if_any().cloned();
-                    asking.would_waive = collected.would_waive().if_any().filter(|_| !anyway).cloned();
+                self.tell_waived(&collected.waived);
+                self.show(|view| {
+                    view.asking.would_waive = collected.would_waive().if_any().filter(|_| !anyway).cloned()
                 });
                 if !collected.new.is_empty() {
                     // An editor who replies has fetched the item.
@@ -287,6 +288,10 @@ impl Host for UnderPolicy<'_> {
     fn tell(&self, item: &Item, news: News<'_>) {
         self.0.tell(item, news);
     }
+
+    fn tell_waived(&self, waived: &Waiver) {
+        self.0.tell_waived(waived);
+    }
 }
 
 impl Host for Office {
@@ -307,6 +312,12 @@ impl Host for Office {
 
     async fn hurried(&self) {
         self.tend_now.notified().await;
+    }
+
+    fn tell_waived(&self, waived: &Waiver) {
+        self.show(|View { asking, .. }| {
+            asking.waived = asking.waived.take().unwrap_or_default().and(waived).if_any().cloned();
+        });
     }
 
     fn tell(&self, item: &Item, news: News<'_>) {

@@ -3,7 +3,14 @@
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
+use alibi_base::Home;
+use alibi_client::{Client, Profile, Refusal, Reporter};
+use alibi_newsroom::mail::{Host, Item, News, Outbox, State};
+use alibi_newsroom::transfer::Line;
+use alibi_proof::Waiver;
+use alibi_protocol::advice::{self, Cause};
 use serde_json::json;
 
 use super::common::{FAR, eventually};
@@ -23,6 +30,40 @@ impl alibi_checker::Files for Disk {
     fn path_below(&self, _: &Path, _: &Path) -> Vec<PathBuf> {
         Vec::new()
     }
+}
+
+/// She is on a link by which nothing can be proved.
+struct Unprovable;
+
+impl Host for Unprovable {
+    async fn connect(&self, reporter: &Reporter, mut profile: Profile) -> anyhow::Result<Line> {
+        let all = Waiver::of_all(&profile.policy);
+        let refusal = advice::Refusal { waiver: Some(all.clone()), ..Cause::UncountedResends.into() };
+        anyhow::ensure!(profile.item.is_none() || profile.waived == all, Refusal::Plan(refusal));
+        profile.waived = all;
+        Ok(Line::when_ready(Client::start(reporter, profile)?).await?.0)
+    }
+
+    async fn stopped(&self) {
+        std::future::pending().await
+    }
+
+    fn tell(&self, _: &Item, _: News<'_>) {}
+}
+
+/// Tends her outbox on such a link, until its one item is stored or is held for its certificate. Returns its id.
+fn tend_unprovably(room: &Newsroom) -> String {
+    let ana = Reporter::open(Home::new(room.path("ana"))).unwrap();
+    let (outbox, runtime) = (Outbox::of(&ana), tokio::runtime::Runtime::new().unwrap());
+    eventually("it goes again, or is held", || {
+        runtime.block_on(outbox.tend(None, &Unprovable)).unwrap();
+        let item = outbox.list().unwrap().items.pop().ok_or(None)?;
+        match &item.state {
+            State::Stored { .. } if !item.waived().is_empty() => Ok(item.id.to_string()),
+            State::Waiting { trouble: Some(why) } if why.contains("post it anew") => Ok(item.id.to_string()),
+            other => Err(Some(other.clone())),
+        }
+    })
 }
 
 /// What `verify.html` adds to "It holds".
@@ -119,6 +160,57 @@ fn an_item_that_a_crash_left_sealed_to_nobody_still_owns_to_what_had_gone() {
     assert_eq!(told["items"][0]["state"]["facts"]["is_count_whole"], false);
     let facts = &room.fetch("edna")["items"][0]["facts"];
     assert!(facts["content"] == "waived" && facts["attempts"]["is_partial"] == true, "{facts}");
+}
+
+#[test]
+fn an_item_that_an_editor_has_goes_again_only_under_the_policy_of_its_certificate() {
+    let mut room = Newsroom::start();
+    let item = room.seal("--anyway -m Hello");
+    room.tend_outbox();
+    assert_eq!(room.fetch_all("edna"), [&*item]);
+    room.network.kill("inbox");
+    fs::remove_dir_all(room.path("site")).unwrap();
+    room.start_inbox();
+
+    assert_eq!(tend_unprovably(&room), item);
+    assert_eq!(room.tend_outbox(), [&*item]);
+    assert_eq!(room.fetch_all("edna"), [&*item]);
+}
+
+#[test]
+fn a_home_that_was_put_back_waives_nothing_of_an_item_that_has_arrived_since() {
+    let room = Newsroom::start();
+    let item = room.seal("--anyway -m Hello");
+    let copy = Command::new("cp").arg("-a").args(["ana/outbox", "before"].map(|it| room.path(it))).status();
+    assert!(copy.unwrap().success());
+    room.tend_outbox();
+    assert_eq!(room.fetch_all("edna"), [&*item]);
+    fs::remove_dir_all(room.path("ana/outbox")).unwrap();
+    fs::rename(room.path("before"), room.path("ana/outbox")).unwrap();
+
+    assert_eq!(tend_unprovably(&room), item);
+    assert_eq!(room.fetch_all("edna"), [&*item]);
+}
+
+#[test]
+fn every_command_that_waives_in_asking_after_an_item_says_so() {
+    let room = Newsroom::at(BESIDE_BELGIUM, "");
+    room.run(&format!("settings --home ana --never BE,{FAR}")).ok();
+    room.seal("--anyway -m Hello");
+    room.until("outbox --home ana", |told| told["items"][0]["state"]["is"] == "stored");
+    let asks_anyway = || {
+        let told = room.until("outbox --home ana", |told| told["waived"]["never"] == json!(["BE"]));
+        assert_eq!(told["ok"], false);
+    };
+    asks_anyway();
+    let post = format!("post --home ana --story {STORY} --never {FAR} --accept-proved-content -m Other");
+    room.run_until(&post, |ran| ran.code == Some(0) && ran.err.contains("Asking about your items has waived BE"));
+
+    // Only the asking for disowned anchors is left.
+    room.add_editor("eric", STORY);
+    room.fetch("edna");
+    room.until("outbox --home ana", |told| told["items"] == json!([]) && told["kept"] == json!([]));
+    asks_anyway();
 }
 
 #[test]

@@ -34,8 +34,7 @@ pub enum Past {
     Nothing,
     /// Pieces whose keys left only with a saved proof. Waivers only grow, so each proved all that the present policy asks.
     Proved,
-    /// Pieces under never-twice or a waiver that it now lacks, or by a release up to 0.8.0. Only all of their receipts could
-    /// show that they exposed nothing.
+    /// Pieces under never-twice or a waiver that it now lacks. Only all of their receipts could show that they exposed nothing.
     NotKnown,
 }
 

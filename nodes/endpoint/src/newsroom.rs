@@ -53,15 +53,15 @@ pub async fn findings(
     item: Option<(ItemTag, Day)>,
     running: Option<SessionId>,
 ) -> Option<Findings> {
-    let item = match item {
+    let (item, is_delivered) = match item {
         Some((tag, first_day)) => {
-            let (attempts, grounds) = backend.inquiries.attempts(client, tag, first_day, running).await?;
-            Some((tag, attempts, grounds))
+            let trace = backend.inquiries.attempts(client, tag, first_day, running).await?;
+            (Some((tag, trace.total(), trace.grounds())), trace.is_delivered)
         }
-        None => None,
+        None => (None, false),
     };
     let disowned = disowned(&backend.directory).await.ok()?;
-    Some(Findings { item, disowned, today: Day::of(std::time::UNIX_EPOCH + alibi_net::clock::wall()) })
+    Some(Findings { item, is_delivered, disowned, today: Day::of(std::time::UNIX_EPOCH + alibi_net::clock::wall()) })
 }
 
 /// By a confirmed read that begins now.

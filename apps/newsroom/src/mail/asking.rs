@@ -51,13 +51,14 @@ pub async fn in_session<T, F: Future<Output = anyhow::Result<T>>>(
     let (stop_after, profile) = (profile.stop_after, Profile { story: None, item: None, ..profile });
     let line = unless_stopped(host, host.connect(reporter, profile)).await?;
     let done = unless_stopped(host, work(line.clone())).await;
-    hang_up(&line, stop_after).await.and(done)
+    hang_up(&line, stop_after, host).await.and(done)
 }
 
 /// Ends a session that has only asked, and fails only as [`Spent`].
-pub async fn hang_up(line: &Line, stop_after: Option<u32>) -> anyhow::Result<()> {
+pub async fn hang_up(line: &Line, stop_after: Option<u32>, host: &impl Host) -> anyhow::Result<()> {
     line.client().hush();
     line.close(CLOSE_PATIENCE).await.1.ok();
+    line.client().waived().if_any().into_iter().for_each(|waived| host.tell_waived(waived));
     anyhow::ensure!(!is_spent(line, stop_after), Spent);
     Ok(())
 }
@@ -93,6 +94,12 @@ pub struct Unjudged;
 pub async fn attempts(line: &Line, item: ItemTag, first_day: Day) -> Option<(Attempts, Grounds)> {
     let (findings, _) = timeout(LOG_PATIENCE, line.client().inquire(Some((item, first_day)))).await.ok()??;
     findings.item.map(|(_, attempts, grounds)| (attempts, grounds))
+}
+
+/// Whether the log has her word that a bureau has stored the item.
+pub async fn is_delivered(line: &Line, item: ItemTag, first_day: Day) -> anyhow::Result<bool> {
+    let found = timeout(LOG_PATIENCE, line.client().inquire(Some((item, first_day)))).await.ok().flatten();
+    Ok(found.context("the log has not said whether the item has arrived before")?.0.is_delivered)
 }
 
 /// Whether a visit has failed because no instance of the bureau lists an inbox. It then has nothing, as if it had left.

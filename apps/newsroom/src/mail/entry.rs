@@ -3,7 +3,7 @@
 //! It appears whole, and leaves whole. Between those only two things change. `entry.toml` is replaced whole. The parcel's
 //! cover is replaced only while the entry says that it has none. So after a crash at any step, the entry is true.
 //!
-//! An item that is given a new tag gets a new id too, by one renaming of its folder.
+//! An item that is given a new tag gets a new id too, by one renaming of its folder. That never happens once it may have arrived.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -45,6 +45,8 @@ const CHECKED: &str = "checked";
 const SAVED_THEN: &str = "saved-policy.toml";
 /// It is there from before the first attempt.
 const TRIED: &str = "attempts";
+/// It is there from before the editors' cover first leaves, without which nobody can open the item.
+const ARRIVED: &str = "may-have-arrived";
 /// The entry that holds once the folder has its id for a name.
 const RENAMED: &str = "renamed.toml";
 /// The mark of [`Item::is_unasked`].
@@ -430,6 +432,7 @@ impl Entry {
             let state = State::Waiting { trouble: Some(format!("{why:#}")) };
             let waiver =
                 if let Some(Refusal::Plan(refusal)) = why.downcast_ref() { refusal.waiver.clone() } else { None };
+            let waiver = waiver.filter(|_| !self.may_have_arrived());
             self.change(|item| (item.state, item.needs_waived) = (state, waiver)).ok();
         }
     }
@@ -496,6 +499,18 @@ impl Entry {
         }
     }
 
+    /// Whether an editor may have it under its present tag, as far as this home knows. Releases up to 0.8.0 left no mark.
+    pub fn may_have_arrived(&self) -> bool {
+        let is_unmarked = self.item.origin.is_none() && self.item.has_left();
+        is_unmarked || self.folder.join(ARRIVED).try_exists().unwrap_or(true)
+    }
+
+    /// Ends once that is on disk.
+    pub async fn note_arrival(&self) -> anyhow::Result<()> {
+        let mark = self.folder.join(ARRIVED);
+        tokio::task::spawn_blocking(move || super::set_mark(&mark, true)).await?
+    }
+
     /// Gives it a new tag with this first day, which also waives `more` of its policy. It must then be sealed and sent afresh.
     pub fn make_tag(
         &mut self,
@@ -506,7 +521,7 @@ impl Entry {
     ) -> anyhow::Result<()> {
         let past = match &self.item {
             item if !item.has_left() => Past::Nothing,
-            item if item.origin.is_none() || policy.never_twice => Past::NotKnown,
+            _ if policy.never_twice => Past::NotKnown,
             item => item.past().max(Past::Proved),
         };
         let origin = Origin::waiving(rand::random(), policy, self.item.waived().and(more), past, first_day);

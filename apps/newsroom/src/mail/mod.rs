@@ -19,6 +19,7 @@ use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
 
+use alibi_proof::Waiver;
 use alibi_protocol::mail::ItemId;
 use alibi_records::masthead::Masthead;
 use alibi_records::word::Fall;
@@ -55,6 +56,9 @@ pub trait Host {
 
     /// Several items may be on their way at once.
     fn tell(&self, item: &Item, news: News<'_>);
+
+    /// A session that only asked has waived this, by her consent for an item or for her replies.
+    fn tell_waived(&self, _: &Waiver) {}
 }
 
 pub enum News<'a> {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_client::{Profile, Refusal, Reporter};
-use alibi_proof::Reason;
+use alibi_proof::{Reason, Waiver};
 use alibi_protocol::mail::ItemId;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -320,5 +320,9 @@ impl<H: Host> Host for Watched<'_, H> {
         }
         drop(pulse);
         self.host.tell(item, news);
+    }
+
+    fn tell_waived(&self, waived: &Waiver) {
+        self.host.tell_waived(waived);
     }
 }

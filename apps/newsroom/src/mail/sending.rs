@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use alibi_proof::Waiver;
+use alibi_protocol::advice;
 use alibi_protocol::mail::Held;
 use alibi_records::receipts::Day;
 use anyhow::{Context, anyhow};
@@ -14,7 +15,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use self::shunning::Shunned;
-use super::asking::{CLOSE_PATIENCE, Editors, Spent, is_spent, masthead};
+use super::asking::{CLOSE_PATIENCE, Editors, Spent, hang_up, is_delivered, is_spent, masthead};
 use super::entry::Entry;
 use super::keeping::Stored;
 use super::{Facts, Host, Interrupted, Mailbox, News, Record, State, Support, roster, unless_stopped};
@@ -25,6 +26,8 @@ use alibi_client::{Bureaus, Profile, Refusal, Reporter, Unfinished};
 /// How long a new item waits for an inbox's first word, if it may go to another bureau.
 const FIRST_WORD: Duration = Duration::from_secs(15);
 const BLAME_PATIENCE: Duration = Duration::from_secs(10);
+const CERTIFIED: &str = "An editor may have this item and its certificate, so it goes again only under the same policy. \
+                         To send it with more waived, post it anew with --anyway";
 
 /// An attempt that ended with the item in a majority of its bureau's stores.
 pub struct Sent {
@@ -99,19 +102,51 @@ impl<H: Host> Attempt<'_, H> {
                 Err(why) if roster::may_have_left(&why) => self.connect_elsewhere(why).await,
                 connected => connected,
             };
-            let (Err(why), item) = (&connected, self.entry.item()) else { break connected };
-            let profile = item.profile(self.reporter, None).map(|it| Profile { waived: item.waived(), ..it });
-            let Some((more, profile)) = profile.ok().and_then(|it| Some((waiver_after(&it, why)?, it))) else {
-                break connected;
-            };
-            let first_day = if item.has_left() { item.first_day() } else { Day::of(SystemTime::now()) };
-            self.make_tag(&profile, &more, first_day)?;
+            let Err(why) = connected else { break connected };
+            if let Err(why) = self.waive_after(why).await {
+                break Err(why);
+            }
         };
         if connected.as_ref().is_err_and(|why| why.is::<Spent>()) {
             self.entry.change(|item| item.state = State::Stopped)?;
             return Err(Stuck::Stopped.into());
         }
         connected.inspect_err(|why| self.entry.note(why))
+    }
+
+    /// Gives it a tag that gets past the refusal that is `why`, or fails.
+    ///
+    /// A certificate counts only the attempts under its own tag. So an item that an editor may have keeps its tag for good.
+    async fn waive_after(&mut self, why: anyhow::Error) -> anyhow::Result<()> {
+        let item = self.entry.item();
+        let profile = item.profile(self.reporter, None).map(|it| Profile { waived: item.waived(), ..it });
+        let more = profile.ok().and_then(|it| Some((waiver_after(&it, &why)?, it)));
+        if let Some((more, profile)) = &more
+            && !self.has_made_tag
+            && !self.entry.may_have_arrived()
+            && self.has_arrived_unseen(Profile { waived: more.clone(), ..profile.clone() }).await?
+        {
+            self.entry.note_arrival().await?;
+        }
+        if let Some(Refusal::Plan(refusal)) = why.downcast_ref()
+            && refusal.waiver.is_some()
+            && self.entry.may_have_arrived()
+        {
+            anyhow::bail!("{}. {CERTIFIED}", advice::Refusal { waiver: None, ..refusal.clone() });
+        }
+        let (more, profile) = more.ok_or(why)?;
+        let first_day = if item.has_left() { item.first_day() } else { Day::of(SystemTime::now()) };
+        self.make_tag(&profile, &more, first_day)
+    }
+
+    /// Her home may have been put back from a copy that is older than the item's delivery.
+    async fn has_arrived_unseen(&self, profile: Profile) -> anyhow::Result<bool> {
+        let (item, stop_after) = (self.entry.item(), profile.stop_after);
+        let line = unless_wanted(self.entry.wanted(), self.host.connect(self.reporter, profile));
+        let line = unless_stopped(self.host, line).await?;
+        let told = unless_wanted(self.entry.wanted(), is_delivered(&line, item.tag, item.first_day()));
+        let told = unless_stopped(self.host, told).await;
+        hang_up(&line, stop_after, self.host).await.and(told)
     }
 
     fn make_tag(&mut self, profile: &Profile, more: &Waiver, first_day: Day) -> anyhow::Result<()> {
@@ -276,7 +311,9 @@ impl<H: Host> Attempt<'_, H> {
         self.host.tell(item, News::Leaving(&editors.masthead, upload.manifest().size));
         let holders = parking_lot::Mutex::new(editors.holders.clone());
         let are_editors_still = || async {
-            let now = masthead(line, self.reporter, &item.story).await?.holders;
+            let (editors, ()) =
+                tokio::try_join!(masthead(line, self.reporter, &item.story), self.entry.note_arrival())?;
+            let now = editors.holders;
             let keys = now.keys();
             *holders.lock() = now;
             let remain = item.sealed_to.iter().all(|key| keys.contains(key));

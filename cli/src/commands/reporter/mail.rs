@@ -154,9 +154,11 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
     if let Some(typed) = &asked.remove {
         eprintln!("Removed {}.", outbox.remove(typed)?);
     }
+    let mut waived = Waiver::default();
     if let Some(typed) = &asked.bureau {
-        let bureaus = Bureaus::parse(typed, &reporter.bureaus())?;
-        outbox.check_names(&bureaus, &Terminal::new(&asked.way_in)?).await.context("no item was redirected")?;
+        let (bureaus, terminal) = (Bureaus::parse(typed, &reporter.bureaus())?, Terminal::new(&asked.way_in)?);
+        outbox.check_names(&bureaus, &terminal).await.context("no item was redirected")?;
+        waived = terminal.waived.take();
         outbox.redirect(&bureaus)?;
     }
     if asked.resume {
@@ -174,12 +176,17 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
     let has_stopped = sends && outbox.list()?.items.iter().any(|item| item.is_unasked);
     let mut unjudged = None;
     if sends && tended.is_ok() && !has_stopped {
-        unjudged = Fetched::of(&reporter).judge(&Terminal::new(&asked.way_in)?).await.err();
+        let terminal = Terminal::new(&asked.way_in)?;
+        unjudged = Fetched::of(&reporter).judge(&terminal).await.err();
+        waived = waived.and(&terminal.waived.take());
     }
+    let waived = terminal.iter().fold(waived, |all, terminal| all.and(&terminal.waived.take()));
     let (listing, is_judged) = (outbox.list()?, unjudged.is_none());
     let disowned = listing.disowned.as_ref();
     let listed = |items: &[Item]| Vec::from_iter(items.iter().map(|item| in_json(item, disowned)));
-    asked.json.note(json!({ "items": listed(&listing.items), "kept": listed(&listing.kept) }));
+    asked
+        .json
+        .note(json!({ "items": listed(&listing.items), "kept": listed(&listing.kept), "waived": waived.if_any() }));
     if !asked.json.wanted {
         listing.kept.iter().chain(&listing.items).for_each(|item| println!("{}", in_words(item, disowned)));
     }
@@ -198,7 +205,7 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
     anyhow::ensure!(is_well, "not every bureau has said whether it still has your items");
     anyhow::ensure!(!sends || listing.items.iter().all(|item| !item.is_unjudged(disowned)), Unjudged);
     anyhow::ensure!(is_judged, UNJUDGED);
-    terminal.iter().try_for_each(|terminal| anyway::check(&terminal.waived.take(), "every item is delivered"))?;
+    anyway::check(&waived, "every item is delivered and asked after")?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -208,6 +215,7 @@ pub async fn replies(asked: &Replies) -> anyhow::Result<ExitCode> {
     let chosen = asked.session.settings.given(mailbox.settings().as_ref().unwrap_or(&reporter.settings))?;
     asked.out.iter().try_for_each(|out| mailbox.inspect_for(out))?;
     let mut collected = mailbox.collect(chosen, asked.session.story.clone(), asked.anyway.is_given, &terminal).await?;
+    collected.waived = collected.waived.and(&terminal.waived.take());
     let mut shown = Vec::new();
     for reply in mailbox.replies()?.iter().filter(|reply| !asked.new || collected.new.contains(&reply.id)) {
         let folder = asked.out.as_ref().map(|out| mailbox.unpack(reply.id, out)).transpose();
@@ -339,7 +347,7 @@ struct Terminal<'a> {
     may_have_arrived: Cell<bool>,
     /// The id that an item was last given.
     renamed: Cell<Option<ItemId>>,
-    /// Of the items that were renamed or have begun to leave.
+    /// Of the items that were renamed or have begun to leave, and of all asking.
     waived: RefCell<Waiver>,
 }
 
@@ -389,6 +397,11 @@ impl Host for Terminal<'_> {
 
     async fn stopped(&self) {
         crate::signals::stop_signal().expect("it has listened before").await;
+    }
+
+    fn tell_waived(&self, waived: &Waiver) {
+        eprintln!("Asking about your items has waived {waived}.");
+        self.waived.replace_with(|all| all.and(waived));
     }
 
     fn tell(&self, item: &Item, news: News<'_>) {

@@ -4,13 +4,13 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use alibi_base::PublicKey;
-use alibi_records::receipts::{Attempts, Day, ItemTag, SessionId};
-use alibi_records::word::{Grounds, SignedWord};
+use alibi_records::receipts::{Day, ItemTag, SessionId};
+use alibi_records::word::SignedWord;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::{Census, Vouch};
+use super::{Census, Trace, Vouch};
 
 /// So many of her files get their verdicts side by side, which is all that an outbox sends at once. They share one check.
 const MOST_QUESTIONS: usize = 80;
@@ -51,11 +51,11 @@ impl Inquiries {
         item: ItemTag,
         first_day: Day,
         running: Option<SessionId>,
-    ) -> Option<(Attempts, Grounds)> {
+    ) -> Option<Trace> {
         let _place = self.askers.admit(client, item)?;
         let mut trace = self.census.take(client, item, first_day, Duration::ZERO).await?;
         running.into_iter().for_each(|session| trace.leave_out(session));
-        Some((trace.total(), trace.grounds()))
+        Some(trace)
     }
 
     /// The word that her editors get, if the log has any record of the item. `None` if she must ask again.

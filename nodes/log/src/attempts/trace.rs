@@ -21,6 +21,8 @@ pub struct Trace {
     ranges: usize,
     /// All but the counts.
     found: Attempts,
+    /// Whether a session has its client's word that the item was stored.
+    pub is_delivered: bool,
     /// The day from which losses were looked for.
     pub(super) since: Day,
     /// Whether an endpoint could not be asked about that. It may be the only node that has not gone back.
@@ -49,6 +51,7 @@ impl Trace {
     pub fn follow(&mut self, view: &View, segment: u64, sessions: BTreeSet<SessionId>) -> Result<(), ReadError> {
         let followed = view.follow(segment, sessions.clone(), |session, context, stored| {
             self.found.is_exposed |= stored.verdicts.iter().any(|verdict| context.may_expose_content(*verdict));
+            self.is_delivered |= stored.body == Body::DELIVERY;
             self.evidence.take(context, stored);
             self.take(session, context.needs_every_receipt(), &stored.body, &stored.verdicts);
         });
@@ -81,7 +84,8 @@ impl Trace {
     }
 
     /// Takes a shard's own trace.
-    pub fn add(&mut self, Self { sessions, found, evidence, .. }: Self) {
+    pub fn add(&mut self, Self { sessions, found, is_delivered, evidence, .. }: Self) {
+        self.is_delivered |= is_delivered;
         self.evidence.add(evidence);
         self.found = found.doubt.into_iter().fold(self.found, Attempts::doubting);
         self.found.is_exposed |= found.is_exposed;
