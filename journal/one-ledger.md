@@ -42,6 +42,20 @@ The seeded model had its own copy of the rule for holds with dates, which left o
 | A hold with only dates became a keep of everything at the upgrade, so no converted prune covered a lost segment. | The conversion asks the shards which sessions the hold follows, as a prune does. It has room for 1,000, since each old prune repeats them. |
 | A salvage under a later hold brought back a segment that 0.8.0 had deleted. | The tree keeps a deleted segment's tiles, so the very same one is known again. A restore from an older copy has no such tree, and a copy with only its start has another last tile. Those are left. |
 
-A lost segment with the day and first leaf of a kept one still comes back. A segment with no stamp has nothing else that a ledger could name, and sparing neither would hide what 0.8.0 served.
+A lost segment with the day and first leaf of a kept one came back whole. That is the usual case, since both histories go on from the leaf at which a restore parted them.
+
+| Tell them apart by | Why not, or why |
+|---|---|
+| Nothing, and spare neither | The upgrade would hide receipts that 0.8.0 served. |
+| Their counts and sizes | Two small segments often have the same. |
+| The kept one's sessions | One session can be in both histories, and the list has no bound. |
+| Which one the shard has | After a restore from the other history, that is the wrong one. |
+| **The root of the kept one's last tile** | The tree has it, a found segment gives it for one read, and it is the same wherever the segment is adopted. |
+
+A copy with only the start of the kept one counts as another history's, so a restore from it gives only its held receipts. The others were ordered pruned, unless the segment was kept for being misdated, so such a one is left out.
+The root comes from the running shard. A shard that is lost before the first `retention` command has none to give, and its restore keeps what 0.8.0's would have.
+
+A hold with dates whose days are lost keeps another history's receipts of every pruned day. That was listed as a fault, but 0.8.0 never deleted those: any of their sessions may have gone on in the lost days, so it kept them too, as a prune does now.
+Following only the sessions that can be read would delete held receipts. What 0.8.0 did delete stays away under such a hold, which a test now shows.
 
 A restore under a later hold also brought back what another copy of the folder had pruned under 0.8.0. That release's shards told any folder which history each pruning was in, and the conversion had dropped that. It now notes them in the folder before it converts.

@@ -24,8 +24,29 @@ Areas are waived together, as one flag. Their discs in the statement would have 
 ## What a new tag forgets
 
 A waiver gives an item a new tag, and the log cannot tie earlier attempts to it. Since waivers only grow, each earlier key left with a proof of at least the present policy.
-That argument fails under never-twice, for an item of 0.8.0, and for a disowned anchor that only an earlier attempt used. So the statement says whether anything had left (`Past`).
-The certificate then counts "at least", fails on any disowning, and in the first two cases says NOT KNOWN.
+That argument fails under never-twice, and for a disowned anchor that only an earlier attempt used. So the statement says whether anything had left (`Past`).
+The certificate then counts "at least", fails on any disowning, and under never-twice says NOT KNOWN.
+
+## An item that may have arrived
+
+That argument covers the new tag's certificate, and not the old one's. An editor had an item, its bureau lost it, and the outbox sent it again with all waived. Her certificate still said "all content Proved".
+
+| Option | Why not, or why |
+|---|---|
+| Tell the log, under the old tag, that the item goes on under another | Her next fetch would renew the certificate, but a copy that she had passed on would stay wrong. |
+| No new tag once any piece has left | A large upload whose link worsens could never finish. |
+| **No new tag once the cover may have left** | Nobody can open an item without its cover, which goes last. So every item that has a certificate keeps its policy for good. |
+
+The mark is written beside the round trip that asks who the editors still are, so it adds a wait only where two syncs take longer than that.
+A home that was put back has no mark, and the first form of the mend would have waived there. So before an item of an earlier program gets a new tag, the log is asked whether it has her word of a delivery.
+
+**Cost.** Such an item waits until its policy can be proved, or until she posts it anew. So does one that 0.8.0 had begun, which left no mark. `outbox --anyway` takes one more session, and needs every shard to answer.
+Left: the log may lack that word, after a kill just as the item was stored, or a loss or prune. If her home is then put back too, nobody remembers the delivery.
+
+## Asking
+
+Her consent for an item covers the asking after it, and only the sending reported what it had waived. `outbox` exited 0, and `replies` missed what its asking for the bureaus had waived.
+Every session that only asks ends in one function, which now tells the program. `outbox` and `replies` exit 1 for their own asking, and the page shows it. A command that tends the outbox beside its own work says so, and does not fail for it.
 
 ## Finding the least
 

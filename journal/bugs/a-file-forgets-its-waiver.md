@@ -9,4 +9,4 @@ Keeping the old tag was no option, since she would have waived without consent.
 
 An item had a small hole of this kind. Sealing it afresh first clears its list of keys, so after a crash there it passed for one that had never left. The bureau at which it began now counts too.
 
-**Left.** An editor who has an item gets it as a second one if it goes again with more waived, and the first one's certificate stays Proved. That is as if she had posted it twice.
+An item that an editor has [no longer goes again with more waived](../waivers.md#an-item-that-may-have-arrived).
