@@ -56,6 +56,9 @@ pub enum Reach {
     Days { shard: u16, days: RangeInclusive<Day>, spared: BTreeSet<Place> },
     /// The same for some that it deleted. It `is_sure` of that if no other history can have other receipts in their place.
     Segments { shard: u16, places: BTreeSet<Place>, is_sure: bool },
+    /// The same for another history's in the place of some that it kept. Each of those is given by its day, its first leaf
+    /// and the root of its last tile.
+    Rivals { shard: u16, kept: BTreeMap<(Day, u64), Hash> },
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -22,7 +22,7 @@ use crate::keeping::bring;
 use crate::machine::{Adopting, Adoption, Command, Log, Outcome, Staging, Whence};
 use crate::reading::Reading;
 use crate::released::Orders;
-use crate::store::{Archive, Cover, Found, Likeness, Limits, Segment, Source};
+use crate::store::{Archive, Found, Likeness, Limits, Segment, Source};
 
 const CALL_TIME: Duration = Duration::from_secs(120);
 
@@ -133,7 +133,7 @@ pub(crate) fn give(
     for segment in copy.segments().iter().filter(is_here) {
         let found = Found { files: files.clone(), segment: segment.clone() };
         let mut give_one = || {
-            if Cover::of(ledger, shard, segment).map(|cover| found.is_pruned(&cover)).transpose()? == Some(true) {
+            if found.cover(ledger, shard).map(|cover| found.is_pruned(&cover)).transpose()? == Some(true) {
                 return Ok(0);
             }
             let mut tiles = view.whole_tiles(segment).map_err(io::Error::from)?;

@@ -15,7 +15,7 @@ use super::Lead;
 use super::deleting::tombstone_for;
 use crate::Totals;
 use crate::machine::{Adopting, Adoption, Command, Log, Outcome, Staging, Whence};
-use crate::store::{Archive, Cover, Found, Key, Object, Segment, Source, unreadable};
+use crate::store::{Archive, Found, Key, Object, Segment, Source, unreadable};
 
 const FIRST_RETRY: Duration = Duration::from_secs(10);
 const LONGEST_RETRY: Duration = Duration::from_secs(3600);
@@ -101,7 +101,7 @@ impl Strays {
                 if found.segment.stamp.time == 0 && !ledger.has_converted(lead.shard()) {
                     return Ok(());
                 }
-                let cover = Cover::of(&ledger, lead.shard(), &found.segment);
+                let cover = found.cover(&ledger, lead.shard());
                 if let Some(mut tombstone) = cover.map(|it| tombstone_for(&found, &it, &ledger)).transpose()?.flatten()
                 {
                     tombstone.objects.insert(object.hash);

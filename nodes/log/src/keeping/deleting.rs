@@ -58,8 +58,8 @@ impl Deleting {
             batch.map_or(Ok(()), |(tombstone, segments)| lead.order(Command::Bury(tombstone, segments), true).map(drop))
         };
         for segment in segments.into_iter().filter(|segment| segment.pruned.is_none()) {
-            let Some(cover) = Cover::of(&ledger, lead.shard(), &segment) else { continue };
             let (leaves, found) = (segment.leaves.clone(), Found { files: files.clone(), segment });
+            let Some(cover) = found.cover(&ledger, lead.shard()) else { continue };
             let is_known = held.1.get(&leaves.start) == Some(&cover.prunes.len());
             if is_known || !cover.is_total() && files.is_lost(&found.segment.runs_file()) {
                 retry = retry.or((!is_known).then_some(began + RETRY_AFTER));

@@ -14,7 +14,7 @@ use super::adopting::{Stray, bring, open, ordering};
 use super::deleting::tombstone_for;
 use crate::days::{Print, Span};
 use crate::machine::{Archival, Command, Log, Resuming, Whence};
-use crate::store::{Cover, Found, Object, Segment, TILE_LEAVES, TILE_LEVEL, View};
+use crate::store::{Found, Object, Segment, TILE_LEAVES, TILE_LEVEL, View};
 
 /// Histories whose segments keep ending at the same leaves give ever more rows. So many are followed from each leaf.
 const MOST_ROWS: usize = 256;
@@ -90,7 +90,7 @@ fn take_back(lead: &impl Lead, resuming: &Resuming) -> anyhow::Result<()> {
     }
     let ledger = lead.local(|log| log.ledger().clone())?;
     for (_, stray) in strays.iter().enumerate().filter(|(place, _)| !row.contains(place)) {
-        let cover = Cover::of(&ledger, lead.shard(), &stray.found.segment);
+        let cover = stray.found.cover(&ledger, lead.shard());
         if cover.map(|cover| tombstone_for(&stray.found, &cover, &ledger)).transpose()?.flatten().is_none() {
             stray.adopt(lead)?;
         }

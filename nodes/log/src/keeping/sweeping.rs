@@ -11,7 +11,7 @@ use super::Lead;
 use super::adopting::open;
 use super::deleting::tombstone_for;
 use crate::machine::{Command, Log};
-use crate::store::{Archive, Catalogue, Cover, Folder, Key, Object, Tombstone};
+use crate::store::{Archive, Catalogue, Folder, Key, Object, Tombstone};
 
 /// The size of each that a store has, by its name.
 fn tombstones_in(store: &Store, folder: Folder) -> io::Result<BTreeMap<Hash, u64>> {
@@ -84,7 +84,7 @@ pub fn sweep_backup(archive: &Arc<Archive>, copy: &Log, shard: u16) -> io::Resul
     let (stock, known, ledger) = (archive.stock(0, catalogue.key.folder)?, catalogue.hashes(), copy.ledger());
     let judge = |object: Object| {
         let (found, _) = open(copy.files(), archive, &copy.archive_keys(), &object).ok()?;
-        let tombstone = tombstone_for(&found, &Cover::of(ledger, shard, &found.segment)?, ledger).ok()??;
+        let tombstone = tombstone_for(&found, &found.cover(ledger, shard)?, ledger).ok()??;
         Some(Tombstone { objects: [object.hash].into(), ..tombstone })
     };
     let unknown = stock.keys().filter_map(|path| Object::of_path(path)).filter(|it| !known.contains(&it.hash));

@@ -46,15 +46,20 @@ impl Log {
         let segments = self.state.segments.iter().filter(|segment| segment.stamp.time == 0);
         let saved_again = segments.clone().filter(|it| it.naming == Naming::SavedAgain && it.pruned.is_none());
         let saved_again = BTreeSet::from_iter(saved_again.map(|segment| segment.day));
+        let has_loss = |day| {
+            self.losses().any(|loss| loss.touches(&Filter { from: Some(day), to: Some(day), ..Filter::default() }))
+        };
         let pruning = |record: Pruned| {
-            let day = Filter { from: Some(record.day), to: Some(record.day), ..Filter::default() };
             // Some of a segment's receipts may live on in one that was saved again, so that vouches for no copy.
-            let (lives_on, is_lost) = (saved_again.contains(&record.day), self.losses().any(|loss| loss.touches(&day)));
+            let (lives_on, is_lost) = (saved_again.contains(&record.day), has_loss(record.day));
             let branches = self.branches().filter(|_| is_lost && !lives_on).collect();
             Pruning { record, forked: lives_on || is_lost, branches }
         };
         let pruned = segments.clone().filter_map(|segment| segment.pruning(shard)).map(pruning).collect();
+        let (view, forked) =
+            (self.view(Arc::default()), segments.clone().filter(|it| it.pruned.is_none() && has_loss(it.day)));
         Legacy {
+            last_tiles: forked.filter_map(|it| Some(((it.day, it.leaves.start), view.last_tile(it)?))).collect(),
             shard,
             orders: Orders { holds: self.released_holds(), pruned },
             segments: segments.cloned().collect(),

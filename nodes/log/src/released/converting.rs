@@ -53,6 +53,7 @@ impl Orders {
             let kept = BTreeSet::from_iter(shard.kept());
             conversion.add_prunings(shard, &kept);
             conversion.add_finished(shard, |_| (kept.clone(), false));
+            conversion.add_rivals(shard);
             conversion.add_other_days(shard, &kept, today);
             conversion.add(Body::Converted { shard: shard.shard }, 0);
         }
@@ -177,6 +178,22 @@ impl<'a> Conversion<'a> {
                     keeps: self.keeps(&prune.holds),
                 };
                 self.add(Body::Prune(prune), 0);
+            }
+        }
+    }
+
+    /// Release 0.8 named what a prune kept by its place alone, where a lost history may have another segment.
+    ///
+    /// A mere start of the kept one counts as such, so this leaves out any that was kept because it is not so old.
+    fn add_rivals(&mut self, own: &Legacy) {
+        for prune in self.finished.iter().filter(|prune| prune.shard == own.shard) {
+            let misdated = misdated(&own.segments, prune.before, prune.ordered_on);
+            let mut kept = own.last_tiles.clone();
+            kept.retain(|at, _| prune.kept.contains(at) && prune.days(false).is_some_and(|it| it.contains(&at.0)));
+            misdated.iter().for_each(|place| _ = kept.remove(&(place.day, place.start)));
+            if !kept.is_empty() {
+                let (reach, keeps) = (Reach::Rivals { shard: own.shard, kept }, self.keeps(&prune.holds));
+                self.add(Body::Prune(Prune { by: prune.ordered_by, date: prune.ordered_on, reach, keeps }), 0);
             }
         }
     }

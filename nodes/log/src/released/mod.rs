@@ -4,7 +4,7 @@ mod converting;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use alibi_base::PublicKey;
+use alibi_base::{Hash, PublicKey};
 use alibi_records::receipts::Day;
 use alibi_records::witness::Epoch;
 use serde::{Deserialize, Serialize};
@@ -88,6 +88,8 @@ pub struct Legacy {
     pub(crate) orders: Orders,
     pub(crate) segments: Vec<Segment>,
     pub(crate) spared: Spared,
+    /// Of those that it still has of days with a loss, by their days and first leaves.
+    pub(crate) last_tiles: BTreeMap<(Day, u64), Hash>,
     /// How far the objects that it did not list were pruned.
     pub(crate) strays_pruned_before: Option<Day>,
 }

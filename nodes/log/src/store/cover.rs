@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use alibi_base::PublicKey;
+use alibi_base::{Hash, PublicKey};
 use alibi_directory::retention::{Ledger, Place, Prune, Reach};
 use alibi_records::receipts::{Day, Matcher, Session};
 
@@ -24,10 +24,15 @@ pub struct Cover {
 }
 
 impl Cover {
-    /// `None` if no prune takes anything of it.
-    pub fn of(ledger: &Ledger, shard: u16, segment: &Segment) -> Option<Self> {
+    /// `None` if no prune takes anything of it. `ends_otherwise` says whether its last tile has another root than the one given.
+    pub(super) fn of(
+        ledger: &Ledger,
+        shard: u16,
+        segment: &Segment,
+        ends_otherwise: impl Fn(Hash) -> bool,
+    ) -> Option<Self> {
         let (mut cover, mut met) = (None::<Self>, Vec::new());
-        for (id, prune) in ledger.prunes().filter(|(_, prune)| covers(prune, shard, segment)) {
+        for (id, prune) in ledger.prunes().filter(|(_, prune)| covers(prune, shard, segment, &ends_otherwise)) {
             let is_sure = matches!(prune.reach, Reach::Segments { is_sure: true, .. });
             let keeps = Vec::from_iter(prune.keeps.iter().filter(|keep| keep.takes_day(segment.day)));
             if !is_sure && includes(&keeps, &Filter::default()) {
@@ -66,7 +71,7 @@ impl Cover {
     }
 }
 
-fn covers(prune: &Prune, shard: u16, segment: &Segment) -> bool {
+fn covers(prune: &Prune, shard: u16, segment: &Segment, ends_otherwise: impl Fn(Hash) -> bool) -> bool {
     let (stamp, place) = (segment.stamp, segment.place());
     // A copy may have only the start of a segment.
     let is_among = |places: &BTreeSet<Place>| {
@@ -82,6 +87,9 @@ fn covers(prune: &Prune, shard: u16, segment: &Segment) -> bool {
             *of == shard && stamp.time == 0 && days.contains(&segment.day) && !is_among(spared)
         }
         Reach::Segments { shard: of, places, .. } => *of == shard && is_among(places),
+        Reach::Rivals { shard: of, kept } => {
+            *of == shard && stamp.time == 0 && kept.get(&(place.day, place.start)).copied().is_some_and(ends_otherwise)
+        }
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use alibi_base::Hash;
+use alibi_directory::retention::Ledger;
 use alibi_records::receipts::Attempt;
 use alibi_records::receipts::tree::Nodes;
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,12 @@ pub struct Likeness {
 }
 
 impl Found {
+    /// This decides what is deleted, so one that cannot be read passes for no other history's.
+    pub fn cover(&self, ledger: &Ledger, shard: u16) -> Option<Cover> {
+        let last_tile = || self.tile(self.segment.records().saturating_sub(1) / TILE_LEAVES).map(tile_root);
+        Cover::of(ledger, shard, &self.segment, |kept| last_tile().is_ok_and(|own| own != kept))
+    }
+
     /// Whether every receipt in it is pruned.
     pub fn is_pruned(&self, cover: &Cover) -> io::Result<bool> {
         let dictionary = || Dictionaries::default().get(&self.files, &self.segment);

@@ -105,7 +105,12 @@ impl View {
     }
 
     fn cover(&self, segment: &Segment) -> Option<Cover> {
-        Cover::of(&self.ledger.0, self.ledger.1, segment)
+        Cover::of(&self.ledger.0, self.ledger.1, segment, |kept| self.last_tile(segment) != Some(kept))
+    }
+
+    /// Its root, as the tree has it. `None` while the segment is open.
+    pub fn last_tile(&self, segment: &Segment) -> Option<Hash> {
+        tree::Reader::new(&self.files).read(segment.end().checked_sub(TILE_LEAVES)?, TILE_LEVEL).ok()
     }
 
     /// Whether it was deleted, or is about to be. Its object may be gone.

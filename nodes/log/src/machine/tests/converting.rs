@@ -174,8 +174,7 @@ fn a_restore_under_a_later_hold_brings_back_nothing_that_release_0_8_pruned_from
 
 /// That release named what it kept by days and leaves alone.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_lost_segment_of_a_day_that_release_0_8_pruned_stays_away_although_a_kept_one_has_its_leaves() {
+fn a_lost_segment_of_a_day_that_release_0_8_pruned_stays_away_although_a_kept_one_has_its_leaves() {
     let (lost, mut log) = (log_of(&[(1, &[2])]), blank());
     restore_as_released(&mut log);
     released(&mut log, &[(1, &[1])]);
@@ -183,7 +182,67 @@ fn known_issue_a_lost_segment_of_a_day_that_release_0_8_pruned_stays_away_althou
     let finished = finished(&log, 5, vec![story(1)]);
     let mut world = upgrade(log, Stores::default(), &[finished]);
     world.salvage(&lost);
-    assert_eq!(world.left(), [(1, 1)], "a known issue");
+    assert_eq!(world.left(), [(1, 1)]);
+}
+
+#[test]
+fn of_two_histories_in_one_place_every_restore_gives_all_of_the_kept_one_and_only_what_was_held_of_the_other() {
+    for lost_clients in [&[3][..], &[3, 4], &[3, 4, 5]] {
+        let (mut lost, mut log, stores) = (log_of(&[(1, lost_clients)]), blank(), Stores::default());
+        let lost_disk = copy_of(&lost);
+        restore_as_released(&mut log);
+        released(&mut log, &[(1, &[1, 2])]);
+        let kept_disk = copy_of(&log);
+        for history in [&mut lost, &mut log] {
+            history.apply(archiving::begin()).unwrap();
+            stores.take_all(history);
+        }
+        hold(&mut log, "case", 1, Some(story(1)));
+        hold(&mut log, "other", 1, Some(story(4)));
+        let finished = finished(&log, 5, vec![story(1), story(4)]);
+        let mut world = upgrade(log, stores, &[finished]);
+        let expected = &[(1, 1), (1, 2), (1, 4)][..2 + usize::from(lost_clients.contains(&4))];
+        assert_eq!(world.left(), expected);
+        for disk in [&lost_disk, &kept_disk] {
+            world.restore(disk);
+            [&lost_disk, &kept_disk].map(|disk| world.salvage(disk));
+            assert_eq!(world.left(), expected);
+        }
+    }
+}
+
+#[test]
+fn the_start_of_a_segment_that_was_kept_for_not_being_so_old_is_restored() {
+    let (mut log, mut start) = (blank(), blank());
+    for (log, clients) in [(&mut log, &[1, 2][..]), (&mut start, &[1])] {
+        restore_as_released(log);
+        released(log, &[(9, &[3]), (1, clients)]);
+    }
+    let finished = finished(&log, 5, Vec::new());
+    let mut world = upgrade(log, Stores::default(), &[finished]);
+    world.restore(&start);
+    assert_eq!(world.left(), [(1, 1), (9, 3)]);
+}
+
+/// Any lost session may have gone on in the hold's lost days, so that release kept it too.
+#[test]
+fn a_hold_whose_dates_are_lost_keeps_another_historys_receipts_and_brings_back_none_that_release_0_8_deleted() {
+    let (lost, mut log) = (log_of(&[(1, &[2])]), blank());
+    restore_as_released(&mut log);
+    log.apply(Command::Name(7)).unwrap();
+    released(&mut log, &[(1, &[1])]);
+    let (mut copy, mut folder) = (copy_of(&log), Orders::default());
+    let dates = Filter { from: Some(Day(9)), to: Some(Day(9)), ..Filter::default() };
+    hold(&mut log, "dates", 1, Some(dates.clone()));
+    delete_days(&mut log, &[1]);
+    folder.note_forked_prunings(&log.legacy(0));
+    let finished = finished(&log, 5, vec![dates]);
+    let mut world = upgrade(log, Stores::default(), &[finished]);
+    [&copy, &lost].map(|disk| world.salvage(disk));
+    assert_eq!(world.left(), [(1, 2)]);
+    copy.released_deletions(&folder, 0).into_iter().for_each(|command| drop(copy.apply(command).unwrap()));
+    world.restore(&copy);
+    assert_eq!(world.left(), []);
 }
 
 #[test]
