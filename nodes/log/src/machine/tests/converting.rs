@@ -205,7 +205,7 @@ fn of_two_histories_in_one_place_every_restore_gives_all_of_the_kept_one_and_onl
         assert_eq!(world.left(), expected);
         for disk in [&lost_disk, &kept_disk] {
             world.restore(disk);
-            [&lost_disk, &kept_disk].map(|disk| world.salvage(disk));
+            [&lost_disk, &kept_disk].into_iter().for_each(|disk| _ = world.salvage(disk));
             assert_eq!(world.left(), expected);
         }
     }
@@ -238,7 +238,7 @@ fn a_hold_whose_dates_are_lost_keeps_another_historys_receipts_and_brings_back_n
     folder.note_forked_prunings(&log.legacy(0));
     let finished = finished(&log, 5, vec![dates]);
     let mut world = upgrade(log, Stores::default(), &[finished]);
-    [&copy, &lost].map(|disk| world.salvage(disk));
+    [&copy, &lost].into_iter().for_each(|disk| _ = world.salvage(disk));
     assert_eq!(world.left(), [(1, 2)]);
     copy.released_deletions(&folder, 0).into_iter().for_each(|command| drop(copy.apply(command).unwrap()));
     world.restore(&copy);
