@@ -233,8 +233,8 @@ fn a_hold_whose_dates_are_lost_keeps_another_historys_receipts_and_brings_back_n
     released(&mut log, &[(1, &[1])]);
     let (mut copy, mut folder) = (copy_of(&log), Orders::default());
     let dates = Filter { from: Some(Day(9)), to: Some(Day(9)), ..Filter::default() };
-    hold(&mut log, "dates", 1, Some(dates.clone()));
     delete_days(&mut log, &[1]);
+    hold(&mut log, "dates", 1, Some(dates.clone()));
     folder.note_forked_prunings(&log.legacy(0));
     let finished = finished(&log, 5, vec![dates]);
     let mut world = upgrade(log, Stores::default(), &[finished]);
