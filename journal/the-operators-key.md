@@ -50,3 +50,5 @@ So `verify` now fails it, and the reader who knows that her file is older says s
 **Nodes' keys.** An anchor's key is its name in snapshots and surveys, and a replica's is its seat, so none can change in place. The commands that replace a node were enough. What lacked was knowing which were left, so `status` names them, and a test replaces all ten nodes of a running network.
 
 The directory's key then still took a second change. [Reporters now follow it too](following-the-directorys-key.md).
+
+**A revoked reporter's name.** Where only a retired key vouches for an item's sender, the desk shows the directory's name for her. It has none for one who was revoked, and the desk then showed the retired key's. It now shows that as a guess: "a revoked reporter, perhaps ana". The key alone would have hidden an honest sender from her editor.

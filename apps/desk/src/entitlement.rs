@@ -57,13 +57,13 @@ impl Entitlement {
         }
     }
 
-    /// The masthead's name, unless only a retired key vouches for that and the directory has another.
+    /// The masthead's name. If only a retired key vouches for that, it is the directory's, or else is given as a guess.
     pub async fn sender(&self, signed: &SignedMasthead, masthead: &Masthead) -> anyhow::Result<String> {
-        let mut present = None;
-        if !signed.is_by_key_in_force(self.shards.network()) {
-            present = newsroom(&self.shards, vec![masthead.reporter]).await?.reporters.remove(&masthead.reporter);
+        if signed.is_by_key_in_force(self.shards.network()) {
+            return Ok(masthead.name.clone());
         }
-        Ok(present.unwrap_or_else(|| masthead.name.clone()))
+        let present = newsroom(&self.shards, vec![masthead.reporter]).await?.reporters.remove(&masthead.reporter);
+        Ok(present.unwrap_or_else(|| format!("a revoked reporter, perhaps {}", masthead.name)))
     }
 
     fn by_word<T>(&self, read: impl FnOnce(&Word, Duration) -> Option<T>) -> Option<T> {

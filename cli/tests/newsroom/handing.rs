@@ -220,6 +220,18 @@ fn an_item_whose_masthead_a_retired_key_has_signed_is_shown_under_the_name_that_
 }
 
 #[test]
+fn a_name_that_only_a_retired_key_gives_to_a_revoked_reporter_is_shown_as_a_guess() {
+    let room = Newsroom::start();
+    let item = room.seal("--message news");
+    room.tend_outbox();
+    room.run("admin change-keys").ok();
+    room.run("admin revoke ana").ok();
+    room.fetch_all("edna");
+    let about = fs::read_to_string(room.path(&format!("edna-items/{item}/item.json"))).unwrap();
+    assert!(about.contains("\"a revoked reporter, perhaps ana\""), "{about}");
+}
+
+#[test]
 fn a_kept_item_goes_again_if_its_bureau_loses_it_but_not_if_that_removes_it() {
     let room = Newsroom::start();
     let item = room.fetched_item("crane");
