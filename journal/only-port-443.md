@@ -40,3 +40,7 @@ One run on a busy shared machine, with a development build in network namespaces
 | Only port 443, on that link | 9.6 s | |
 
 An editor behind an HTTP proxy is still not served.
+
+## When the proxy's name is looked up
+
+It was looked up while the options were read, so a laptop that had left its office could not even list its outbox. It is now looked up when a TCP connection is first needed, so not at all where UDP works. An empty variable names no proxy.

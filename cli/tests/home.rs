@@ -192,6 +192,25 @@ fn nohup_is_heeded_and_so_is_ctrl_c_while_a_landmark_is_asked() {
 }
 
 #[test]
+fn an_http_proxy_that_is_empty_or_not_found_stops_no_command_that_can_do_without_it() {
+    let network = Network::start();
+    network.join("ana");
+    let run = |proxy, arguments: &[&str]| -> Ran {
+        let mut command = network.command(&[arguments, &["--home", "ana"]].concat());
+        command.env("ALIBI_HTTP_PROXY", proxy).output().unwrap().into()
+    };
+    // No name has an empty label, so no server is asked.
+    for proxy in ["", "no..such:3128"] {
+        run(proxy, &["outbox", "--list"]).ok();
+        eventually("a send", || match run(proxy, &["send", "--service", "echo", "hello"]) {
+            ran if ran.code == Some(0) => Ok(()),
+            other => Err(other),
+        });
+    }
+    run("portless", &["send", "hello"]).fails(2, "HOST:PORT");
+}
+
+#[test]
 fn the_doctor_names_a_log_that_is_down() {
     let mut network = Network::start();
     network.join("ana");

@@ -1,7 +1,7 @@
 //! Her TCP connections, each for one link id.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::{Once, OnceLock};
 
 use alibi_base::Peer;
@@ -14,19 +14,26 @@ use foldhash::HashMap;
 /// A connection with more than this waiting has failed. To drop a datagram would put her numbering of them out.
 const MOST_WAITING_BYTES: usize = 4 << 20;
 
-static HTTP_PROXY: OnceLock<SocketAddr> = OnceLock::new();
+static HTTP_PROXY: OnceLock<String> = OnceLock::new();
 /// Done once the proxy has opened a connection, or she has been told why it does not.
 static PROXY_JUDGED: Once = Once::new();
 
 /// Has the clients that this program starts from now on make their connections through an HTTP proxy. They still take UDP
-/// where that works. Only the first call counts.
-pub fn use_http_proxy(proxy: SocketAddr) {
-    HTTP_PROXY.get_or_init(|| proxy);
+/// where that works, and look up its `HOST:PORT` only where it does not. Only the first call counts.
+pub fn use_http_proxy(proxy: &str) {
+    HTTP_PROXY.get_or_init(|| proxy.into());
+}
+
+fn look_up(proxy: &str) -> Option<SocketAddr> {
+    let tell =
+        |why: &io::Error| PROXY_JUDGED.call_once(|| tracing::warn!("the HTTP proxy {proxy} is not found: {why}"));
+    proxy.to_socket_addrs().inspect_err(tell).ok()?.min_by_key(SocketAddr::is_ipv6)
 }
 
 pub struct Connections {
     pool: Pool,
-    proxy: Option<SocketAddr>,
+    /// The name that she gave, and its address once that is found.
+    proxy: Option<(&'static str, Option<SocketAddr>)>,
     lines: HashMap<LinkId, Line>,
     /// Each connection's link id, and whether it is to the relay's own port.
     links: HashMap<Token, (LinkId, bool)>,
@@ -45,7 +52,14 @@ enum Line {
 impl Connections {
     pub fn new() -> io::Result<Self> {
         let (pool, (lines, links, ended)) = (Pool::new()?, Default::default());
-        Ok(Self { pool, proxy: HTTP_PROXY.get().copied(), lines, links, ended, own_port_serves: false })
+        Ok(Self {
+            pool,
+            proxy: HTTP_PROXY.get().map(|name| (&**name, None)),
+            lines,
+            links,
+            ended,
+            own_port_serves: false,
+        })
     }
 
     /// Tells the engine what they are good for.
@@ -55,11 +69,18 @@ impl Connections {
 
     pub fn connect(&mut self, link: LinkId, relay: Peer) {
         self.reset(link);
+        let proxy = match &mut self.proxy {
+            None => None,
+            Some((name, found)) => match found.or_else(|| look_up(name)) {
+                Some(address) => Some(*found.insert(address)),
+                None => return self.fail(link),
+            },
+        };
         let own = relay.address.port();
         let ports = [own].into_iter().chain(Some(WEB_PORT).filter(|&web| web != own && !self.own_port_serves));
         let racers = Vec::from_iter(ports.filter_map(|port| {
             let relay = Peer { address: SocketAddr::new(relay.address.ip(), port), ..relay };
-            let dialled = self.proxy.map_or_else(|| Connection::dial(relay), |it| Connection::dial_through(it, relay));
+            let dialled = proxy.map_or_else(|| Connection::dial(relay), |it| Connection::dial_through(it, relay));
             let token = dialled.and_then(|connection| self.pool.add(connection)).ok()?;
             self.links.insert(token, (link, port == own));
             Some(token)
@@ -158,7 +179,7 @@ impl Connections {
             self.links.remove(&token);
             if racers.is_empty() {
                 self.fail(link);
-                if let Some((proxy, trouble)) = self.proxy.zip(self.pool.proxy_trouble) {
+                if let Some(((proxy, _), trouble)) = self.proxy.zip(self.pool.proxy_trouble) {
                     PROXY_JUDGED.call_once(|| tracing::warn!("the HTTP proxy at {proxy} {trouble}"));
                 }
             }

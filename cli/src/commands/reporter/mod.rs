@@ -17,7 +17,6 @@ mod sent;
 mod setup;
 mod way_in;
 
-use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -70,16 +69,18 @@ pub struct HomeArgs {
     #[arg(long, value_name = "FILE", env = "ALIBI_PASSPHRASE_FILE")]
     passphrase_file: Option<PathBuf>,
     /// An HTTP proxy to go through, where UDP does not reach the relays. Nothing is proved through it: see --anyway
-    #[arg(long, value_name = "HOST:PORT", env = "ALIBI_HTTP_PROXY", value_parser = find_proxy)]
-    http_proxy: Option<SocketAddr>,
+    #[arg(long, value_name = "HOST:PORT", env = "ALIBI_HTTP_PROXY", value_parser = host_and_port)]
+    http_proxy: Option<String>,
 }
 
-fn find_proxy(typed: &str) -> Result<SocketAddr, BadInput> {
+/// An empty one is none.
+fn host_and_port(typed: &str) -> Result<String, BadInput> {
     if typed.contains('@') {
         return Err(BadInput::new("Alibi cannot give a proxy a name and password"));
     }
-    let found = typed.trim_start_matches("http://").trim_end_matches('/').to_socket_addrs().map_err(BadInput::new)?;
-    found.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| BadInput::new("that host has no address"))
+    let proxy = typed.trim_start_matches("http://").trim_end_matches('/');
+    let has_port = proxy.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+    (has_port || typed.is_empty()).then(|| proxy.into()).ok_or_else(|| BadInput::new("give it as HOST:PORT"))
 }
 
 #[derive(clap::Args)]
@@ -124,7 +125,7 @@ pub struct SessionArgs {
 impl HomeArgs {
     /// Every command begins with this, so it also settles how the program reaches the network.
     fn home(&self) -> Result<Home, BadInput> {
-        self.http_proxy.into_iter().for_each(alibi_client::use_http_proxy);
+        self.http_proxy.iter().filter(|it| !it.is_empty()).for_each(|it| alibi_client::use_http_proxy(it));
         let folder = self.home.clone().or_else(|| Some(std::env::home_dir()?.join(".alibi")));
         folder.map(Home::new).ok_or_else(|| BadInput::new("this user has no home folder; give one with --home"))
     }
