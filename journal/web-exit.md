@@ -23,3 +23,8 @@ That also refuses about 1 in 100 addresses with a random tail, by arithmetic. Su
 The test runs Chromium without `--host-resolver-rules`, since with that flag "no DNS query" would hold whatever the proxy did. It ends with a query of its own, to show that the counter works.
 
 With ten fetches at once, killing the endpoint cut 6 to 9 of 40 in three runs. Each of those failed in `curl`, and no page was wrong.
+
+## An exit that is turned on later
+
+Under `--bureau any` a proxy believed for good that a bureau lacked a service, so it never found a new exit. It now believes that for five minutes after it last turned away from there.
+Counting from the last welcome would have sent her to a dead bureau every 30 s. The cost is one tour of the bureaus in five minutes, if programs ask for a name that none has while no connection is open.

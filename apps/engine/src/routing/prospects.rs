@@ -44,6 +44,8 @@ const KEPT_GAPS: usize = 65_536;
 const PASSED_FOR: Duration = Duration::from_secs(30);
 /// How long later commands remember one that she has left.
 const LEFT_FOR: Duration = Duration::from_secs(300);
+/// How long she believes that one which she has turned away from lacks a service. Its operator may add any.
+const LACKS_FOR: Duration = Duration::from_secs(300);
 /// Once this many are ailing, the trouble is everyone's, and she looks no further.
 const MOST_AILING: usize = 4;
 const ANSWERS_KEPT: usize = 64;
@@ -77,6 +79,8 @@ struct Prospect {
     refusal: Option<Refusal>,
     /// What it said in its last welcome.
     services: Option<ServiceList>,
+    /// When she last turned away from it, unless it has welcomed her since.
+    turned_from: Option<Stamp>,
     /// Whether it has each service that she has asked it about, since its welcome could not say.
     asked: Vec<(String, bool)>,
     /// Whether she went to it for a service that no other is known to have, and it was silent.
@@ -145,6 +149,7 @@ impl Prospects {
 
     /// Takes word that she turns away from one. If it was in trouble, returns what later commands should know.
     pub fn leave(&mut self, key: PublicKey, now: Stamp) -> Option<&[(PublicKey, u64)]> {
+        self.get_mut(key)?.turned_from = Some(now);
         let is_ailing = |it: &Prospect| it.ailing.contains(&now) && !it.lacks_examined;
         self.get(key).filter(|it| it.silences > 0 || it.failures > 1.0 || is_ailing(it))?;
         self.note_left(key, now);
@@ -200,6 +205,7 @@ impl Prospects {
                 passed_until: Stamp::default(),
                 refusal: None,
                 services: None,
+                turned_from: None,
                 asked: Vec::new(),
                 is_sought: false,
                 ailing: Range::default(),
@@ -283,7 +289,8 @@ impl Prospects {
     /// programs ask for names that nobody has, and others wait behind them. One that is unlisted is never waited for.
     fn may_serve(&self, it: &Prospect, errand: Errand) -> bool {
         let Some(request) = errand.request.filter(|_| !errand.has_streams) else { return true };
-        if let Some(may_have) = it.may_have(request) {
+        let is_recent = it.turned_from.is_none_or(|then| errand.now < then + LACKS_FOR);
+        if let Some(may_have) = it.may_have(request).filter(|&may_have| may_have || is_recent) {
             return may_have;
         }
         if it.passed_until <= errand.now {
@@ -478,7 +485,7 @@ impl Prospects {
     pub fn welcomed(&mut self, key: PublicKey, services: ServiceList) {
         let Some(it) = self.get_mut(key) else { return };
         it.asked.retain(|_| it.services.as_ref() == Some(&services));
-        (it.services, it.silences) = (Some(services), 0);
+        (it.services, it.turned_from, it.silences) = (Some(services), None, 0);
     }
 
     /// The service to ask an instance about before this request leaves, if it has too many to name and she has a choice.
@@ -603,6 +610,21 @@ mod tests {
         assert_eq!(prospects.ranked(here)[0].peer.key, keys[1]);
         assert!(prospects.silent(keys[1], there));
         assert_eq!([here, there].map(|errand| prospects.ranked(errand)[0].peer.key), [keys[0]; 2]);
+    }
+
+    #[test]
+    fn a_bureau_that_had_no_web_exit_is_looked_at_again_after_a_while_and_no_sooner() {
+        let (mut prospects, keys, _) = at_the_first(&["paris", "berlin"]);
+        let page = Request::Stream { id: 1, step: Step::Open { host: "www.example.org".into(), port: 443 } };
+        let (mut now, only_wiki) = (Stamp::default(), || ServiceList::new([(&"wiki".into(), true)].into_iter()));
+        for (left, current) in [(keys[0], keys[1]), (keys[1], keys[0])] {
+            prospects.leave(left, now);
+            prospects.welcomed(current, only_wiki());
+            prospects.settled = true;
+            let best = |now| prospects.best(Errand { now, ..errand(current, &page) }).unwrap();
+            assert_eq!([best(now + LACKS_FOR / 2), best(now + LACKS_FOR)], [current, left]);
+            now = now + LACKS_FOR;
+        }
     }
 
     #[test]
@@ -748,6 +770,22 @@ mod tests {
             prospects.refused(errand, refusal.clone()).is_none().then(|| prospects.best(errand))?
         });
         assert_eq!(BTreeSet::from_iter(asked), BTreeSet::from([0, 10, 11, 12].map(|place| keys[place])));
+    }
+
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_she_tries_every_bureau_that_refusals_name() {
+        let names = Vec::from_iter((0..8).map(|number| number.to_string()));
+        let (mut prospects, keys, _) = at_the_first(&Vec::from_iter(names.iter().map(String::as_str)));
+        (1..).zip(&mut prospects.all).for_each(|(radius_m, it)| it.bureau.place.radius_m = radius_m);
+        let asked = std::iter::successors(Some(keys[0]), |&key| {
+            let (now, current) = (Stamp::default(), Some(key));
+            let errand = Errand { now, current, request: None, has_streams: false, awaits_reply: false };
+            let bureaus = Vec::from_iter(names.iter().skip(key.0[0].into()).take(1).cloned());
+            let refusal = Refusal { bureaus, ..Cause::TooSlow { by_us: 1 }.into() };
+            prospects.refused(errand, refusal).is_none().then(|| prospects.best(errand))?
+        });
+        assert_eq!(asked.take(20).count(), keys.len(), "a known issue");
     }
 
     #[test]
