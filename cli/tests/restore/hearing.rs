@@ -4,6 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant, SystemTime};
 
 use alibi_records::receipts::Day;
+use rustix::process::Signal;
 
 use crate::common::stalls::was_delayed_since;
 use crate::common::{Network, PLACE, Ran, WITNESS, echo_service, eventually};
@@ -258,6 +259,26 @@ fn an_audit_of_its_days_names_a_revoked_bureau_until_that_is_heard_even_after_a_
     assert!(names_it(&network));
     network.spawn("revoked", &["endpoint", "--home", "revoked"]);
     eventually("it is heard", || (!names_it(&network)).then_some(()).ok_or(()));
+}
+
+#[test]
+fn an_editor_finds_the_log_if_the_witnesses_come_back_while_she_waits_for_the_directory() {
+    let (network, runtime) = (Network::start(), tokio::runtime::Runtime::new().unwrap());
+    network.add_editor("eve");
+    let home = alibi_base::Home::new(network.path("eve"));
+    let (file, key) = (alibi_records::Network::of(&home).unwrap(), home.identity().unwrap());
+    let silent = Vec::from_iter(network.names().into_iter().filter(|it| it == WITNESS || it.starts_with("directory")));
+    let patience = Duration::from_secs(2);
+    // A stall may spoil any one try.
+    eventually("she finds the log", || {
+        silent.iter().for_each(|name| network.signal(name, Signal::STOP));
+        let come_back = async {
+            tokio::time::sleep(2 * patience).await;
+            silent.iter().for_each(|name| network.signal(name, Signal::CONT));
+        };
+        let find = alibi_log::Shards::find_awaiting_witnesses(&file, &key, patience);
+        runtime.block_on(async { tokio::join!(find, come_back) }).0.map(drop)
+    });
 }
 
 #[tokio::test]

@@ -60,6 +60,7 @@ impl Shards {
         patience: Duration,
     ) -> anyhow::Result<Self> {
         let (node, mut network) = (roaming_caller(network, identity)?, network.clone());
+        let mut has_asked_again = false;
         loop {
             let told_by_a_shard = async {
                 sleep(ASK_A_SHARD_AFTER).await;
@@ -86,6 +87,8 @@ impl Shards {
             network = network.following(&successions);
             match newer_witnesses(&shards, &network, reading.as_ref().ok()).await {
                 Some(set) => network.witnesses = Some(set),
+                // They may have come back with the directory, while she waited for that.
+                None if reading.is_err() && !std::mem::replace(&mut has_asked_again, true) => {}
                 None => return Ok(Self { witnesses: reading?.set, shards, directory, node, network }),
             }
         }
