@@ -31,3 +31,5 @@ A backup's `archive` is still the stores' own objects, under a key that never ch
 
 **A backup that was moved** had no such note, so a forger could strip its signature or put a retired key's in its place. A flag for every unsigned backup would break 0.8.0's restore. Two narrower rules do not:
 a network that 0.9.0 founded has never had an unsigned one, and after a change of keys and a new backup an older one is no longer what she expects. Left are a network that 0.8.0 ran and whose keys have not changed since, and a forgery that poses as a replica's folder.
+
+Both have a `known_issue_` test. Asking for a flag once this folder has signed any backup would close the first, but an operator who keeps 0.8.0's backups beside new ones could no longer restore them as documented. The second needs a replica's disk to be authenticated.

@@ -122,6 +122,12 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_a_title_that_looks_like_a_name_is_none() {
+        assert!(!names_in("Harbour Lights\nAna\nBea").is_ok_and(|names| names.len() == 3), "a known issue");
+    }
+
+    #[test]
     fn nothing_else_of_a_staff_list_becomes_a_name() {
         let rows = [
             "Bea,bea@example.org",

@@ -224,16 +224,38 @@ fn verify_passes_nothing_that_only_a_retired_key_of_the_log_vouches_for() {
     assert!(verify(&network, "").into_iter().all(|ran| !ran.ok().contains("retired")));
 }
 
-#[test]
-fn a_backup_that_was_moved_is_refused_if_its_signature_is_gone() {
-    let mut network = Network::start();
+fn restore_a_moved_backup_without_its_signature(mut network: Network) -> Ran {
     network.say("admin backup backup").ok();
     fs::rename(network.path("backup"), network.path("moved")).unwrap();
     let path = network.path("moved/backup.toml");
     let contents = fs::read_to_string(&path).unwrap();
     fs::write(path, String::from_iter(contents.split_inclusive('\n').filter(|it| !it.starts_with("signature"))))
         .unwrap();
-    network.restore_log("moved").fails(2, "has no signature");
+    network.restore_log("moved")
+}
+
+#[test]
+fn a_backup_that_was_moved_is_refused_if_its_signature_is_gone() {
+    restore_a_moved_backup_without_its_signature(Network::start()).fails(2, "has no signature");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_so_is_one_of_a_network_that_release_0_8_ran() {
+    let network = Network::start();
+    fs::remove_file(network.path(FOLDER).join("backups/always-sealed")).unwrap();
+    let ran = restore_a_moved_backup_without_its_signature(network);
+    assert!(ran.code != Some(0), "a known issue");
+}
+
+/// It takes no secret to make one.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_folder_that_no_replica_ever_had_is_not_restored() {
+    let mut network = Network::start();
+    let members = alibi_replica::examine(&network.home_of("log-7100").join("data")).unwrap().members;
+    alibi_replica::create(&network.path("forged"), &members).unwrap();
+    assert!(network.restore_log("forged").code != Some(0), "a known issue");
 }
 
 #[test]

@@ -165,6 +165,17 @@ mod tests {
         assert_eq!(others, Ok(Some("found")));
     }
 
+    #[tokio::test]
+    #[should_panic(expected = "a known issue")]
+    async fn known_issue_nor_do_those_of_sixteen_reporters() {
+        let (_gates, waits): (Vec<_>, Vec<_>) = (0..=255).map(|_| std::sync::mpsc::channel::<()>()).unzip();
+        for (number, wait) in (0..=255).zip(waits) {
+            let hanging = look_up(PublicKey([100 + number / 16; 32]), move || wait.recv());
+            assert!(futures_util::FutureExt::now_or_never(tokio::task::unconstrained(hanging)).is_none());
+        }
+        assert!(LOOK_UPS.available_permits() > 0, "a known issue");
+    }
+
     /// Nothing is sent.
     #[test]
     fn the_bureaus_own_addresses_are_out_of_reach_too() {

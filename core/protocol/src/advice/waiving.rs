@@ -121,6 +121,16 @@ mod tests {
         assert!(trials <= MOST_TRIALS + 1);
     }
 
+    /// Each of the first five can be proved only by itself.
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_the_waiver_is_the_least() {
+        let ways = ["AU", "BR", "BY", "CA", "CN", "RU US"].map(|it| policy(it, false));
+        let hers = policy("AU BR BY CA CN RU US", false);
+        let waived = waive(&hers, &Policy::default(), &ways).unwrap();
+        assert_eq!(waived, "AU, BR, BY, CA, CN", "a known issue");
+    }
+
     #[test]
     fn a_waiver_only_grows() {
         let ways = [policy("AU RU", false), policy("BY CN RU", false)];

@@ -68,7 +68,7 @@ fn her_probes_say_what_to_waive_if_the_planner_is_too_hopeful() {
 #[test]
 fn her_first_message_outwaits_the_finding_of_a_waiver_on_a_slow_link() {
     let mut sim = start("AU CN", Waiver::default(), |_| {});
-    sim.detour = Box::new(|from, _, _| Some(Duration::from_millis(if from == CLIENT { 300 } else { 0 })));
+    slow_her_link(&mut sim);
     let tag = sim.offer();
     sim.run_s(60);
     assert_eq!(sim.history()[&tag].verdict(), Some(Verdict::Unproved(Reason::SentAnyway)));
@@ -133,4 +133,46 @@ fn most_on_a_circuit(max_unproved: Option<u32>) -> u32 {
 #[test]
 fn what_she_sends_anyway_is_never_proved_and_only_her_own_count_stops_its_circuit() {
     assert_eq!([None, Some(0), Some(2)].map(most_on_a_circuit), [10, 1, 3]);
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_busy_client_gives_up_a_waiver_that_she_no_longer_needs() {
+    let mut sim = start("CN GB", waiver("GB"), |_| {});
+    sim.load(5, 1.0);
+    sim.bureau.needs_waived = Waiver::default();
+    sim.load(300, 1.0);
+    assert!(signed(&sim).contains(&["CN", "GB"].map(String::from)));
+    assert!(signed(&sim).contains(&["CN, GB", ""].map(String::from)), "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_her_own_count_does_not_slow_what_has_nothing_left_to_prove() {
+    let [freely, counted] = [None, Some(3)].map(|max_unproved| {
+        let mut sim = start("CN", waiver("CN"), |profile| profile.max_unproved = max_unproved);
+        sim.load(5, 400.0);
+        sim.events.iter().filter(|(_, it)| matches!(it, Event::Replied { .. })).count()
+    });
+    assert!(10 * counted > 9 * freely, "a known issue: {counted} of {freely}");
+}
+
+/// Has her link add 300 ms from now on.
+fn slow_her_link(sim: &mut Sim) {
+    sim.detour = Box::new(|from, _, _| Some(Duration::from_millis(if from == CLIENT { 300 } else { 0 })));
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_her_next_command_on_a_slow_link_does_not_seek_the_same_waiver_again() {
+    let mut sim = start("AU CN", Waiver::default(), |_| {});
+    slow_her_link(&mut sim);
+    let [first, next] = [(); 2].map(|()| {
+        let (began, tag) = (sim.now, sim.offer());
+        sim.run_s(60);
+        let waited = sim.history()[&tag].sent.unwrap().at.at_least_since(began);
+        sim.restart();
+        waited
+    });
+    assert!(next < first / 2, "a known issue: {first:?}, and then {next:?}");
 }

@@ -1,5 +1,7 @@
 //! Leases from more than one instance, and when she leaves one that has her streams and gives none.
 
+use std::time::Duration;
+
 use alibi_base::{Identity, PublicKey};
 use alibi_protocol::Contacts;
 use alibi_protocol::advice::{Answer, Cause, Refusal};
@@ -187,5 +189,25 @@ fn once_she_keeps_to_a_bureau_that_she_does_not_know_no_payload_leaves_for_the_o
         assert!(matches!(refused, Some(crate::Refusal::UnknownBureau { .. })), "{refused:?}");
         sim.core.keep_to("paris", sim.now, &mut sim.shared);
         assert!(sim.try_one().is_proved());
+    }
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_her_first_command_soon_leaves_her_usual_instance_once_that_is_slow() {
+    for seed in 0..8 {
+        let mut sim = Sim::new(seed, |_| {});
+        let keys = sim.list_sibling();
+        sim.run_beside(keys);
+        let mut is_quick = |slow| {
+            sim.disk.insert(crate::Slot::Contacts, Contacts::sample(sim.bureau.listed.iter(), 0).to_bytes());
+            sim.slow = slow;
+            sim.restart();
+            let began = sim.now;
+            sim.try_one().sent.is_some_and(|sent| sent.at < began + Duration::from_secs(2))
+        };
+        assert!(is_quick(None));
+        // One of them is her usual one.
+        assert!(is_quick(Some(([ENDPOINT, SIBLING][seed as usize % 2], 300..=300))), "a known issue");
     }
 }

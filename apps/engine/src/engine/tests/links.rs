@@ -662,3 +662,27 @@ fn a_file_fills_a_slow_link_and_a_policed_one() {
         assert!(goodput > least_goodput && unproved < 0.1, "{goodput} {unproved}: {case:?}");
     }
 }
+
+/// The share of the most that TCP could have which goes Proved, and the share of her bytes that does not.
+fn upload_for(seconds: u64, case: Case) -> (f64, f64) {
+    let mut bulk = Bulk::by_landmarks_with(Case { are_pieces: true, ..case });
+    bulk.sim.downlink_times = 3;
+    let Outcome { sent_bytes, unproved_bytes, .. } = bulk.run(Duration::from_secs(seconds));
+    let mbit = (sent_bytes - unproved_bytes) as f64 * 8e-6 / seconds as f64;
+    (mbit / (TCP_SHARE * case.limits.mbit.unwrap()), unproved_bytes as f64 / sent_bytes as f64)
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_file_takes_half_of_a_mobile_link_under_echo() {
+    let mobile = Case { timing: Timing::Echo, loss: 0.01, jitter_ms: 4.0, keeps_order: true, ..link(15.0) };
+    let (share, _) = upload_for(15, Case { slack_ms: 24.0, ..mobile }.within(|it| it.stalls_per_s = 0.5));
+    assert!(share >= 0.5, "a known issue: {share}");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_under_echo_a_slow_link_with_little_slack_spoils_under_a_tenth_of_a_file() {
+    let (_, unproved) = upload_for(60, Case { timing: Timing::Echo, slack_ms: 20.0, ..link(0.5) });
+    assert!(unproved < 0.1, "a known issue: {unproved}");
+}

@@ -108,3 +108,17 @@ fn a_folder_is_listed_again_only_once_it_has_changed() {
     fs::write(&copy, "news").unwrap();
     assert_eq!(list().parcels.len(), 1);
 }
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_bucket_that_has_not_changed_is_not_listed_again() {
+    let (site, lister, known) = (Site::new(1), Lister::default(), Known::default());
+    site.file(1).unwrap();
+    let [first, second] = [(); 2].map(|()| {
+        site.disks[0].0.lock().listed.clear();
+        lister.list(site.inbox.member(OWN), &known, std::time::Instant::now()).unwrap();
+        site.disks[0].0.lock().listed.iter().any(|path| path == crate::item::FILES)
+    });
+    assert!(first);
+    assert!(!second, "a known issue");
+}
