@@ -880,11 +880,13 @@ One thing was not reproduced. In the failed run the lab's own packets were 348 m
 
 | Checker | It was | It is |
 |---|---|---|
-| The judge and `lab_run.py` | Receipts that could not be read back counted as lost. | They fail the run as unread. One that was read with another verdict is still lost. |
+| The judge and `lab_run.py` | Receipts that could not be read back counted as lost. | If the log or the witnesses were only silent, they fail the run as unread. After any other failure they are still lost, as is one that was read with another verdict. |
 | The same | A rest needed half as many probes as its smallest spoiled piece had cells. | It needs as many as the largest had, as the manual says. The product met that in 681 simulated rests. |
-| Every command: `send-file` | Exit 0 needed every attempt closed. | That, or else `--accept-proved-content`, Proved content and no never-twice. The earlier attempt had been killed, which the manual allows under that option. |
+| Every command: `send-file` | Exit 0 needed every attempt closed. | That, or else `--accept-proved-content`, Proved content, no never-twice, and no more open sessions than kills. The earlier attempt had been killed, which the manual allows under that option. |
 | Every command: a posted item | The editors fetched before the last `outbox`, so a late item looked lost. | They fetch again. A late item still fails the run, as late. That one went under never-twice from Nairobi on starved cores, with 170 Unproved round trips. |
 | Every command: an audit's patience | Any early error with the word "directory" broke the rule, also one that only names a way to the witnesses. | That phrase is passed over. A new rule allows an audit to blame the witnesses only while they are down. |
+
+A second reader found three of these first forms too loose, and they were tightened. Any failure to read had counted as unread, any open session had passed under that option, and the test of the upgrade below had asked for no proof on a busy machine.
 
 The other rule that broke under the freeze was that a session closes unless it was killed. A proxy got Ctrl-C while its own disk was frozen, and ended itself after 25 s, as it is built to.
 It had called none of the missing receipts saved, and its session shows as cut short. That rule stays, since the usual runs do not freeze a reporter's disk.

@@ -38,6 +38,7 @@ struct Load {
 
 /// Sends one thing after another.
 struct Sender {
+    /// The files, or the messages that were Proved.
     sent: Arc<AtomicUsize>,
     /// Returns the receipts that she was told are saved.
     thread: JoinHandle<Vec<Value>>,
@@ -56,7 +57,11 @@ impl Reporter {
         let count = sent.clone();
         let thread = thread::spawn(move || {
             let numbers = (1..).take_while(|_| !self.load.has_ended.load(Relaxed));
-            let send = |number| (send(&self, &format!("{}-{number}", self.name)), count.store(number, Relaxed)).0;
+            let send = |number: u32| {
+                let told = send(&self, &format!("{}-{number}", self.name));
+                count.fetch_add(usize::from(told.as_ref().is_none_or(|it| it["verdict"] == "proved")), Relaxed);
+                told
+            };
             numbers.filter_map(send).collect()
         });
         Sender { sent, thread }
@@ -150,8 +155,8 @@ fn a_later_release_rolls_through_a_loaded_network_and_no_send_fails() {
     load.has_ended.store(true, Relaxed);
     let told = Vec::from_iter(senders.into_iter().flat_map(|sender| sender.thread.join().unwrap()));
 
-    let audit = ["audit", "--home", "edna", "--export", "all.jsonl", "--accept-proved-content"];
-    network.run(&[&audit[..], &["--tolerate", "cut=100%,lost=100%,narrow=100%,long=100%,doubtful=100%"]].concat()).ok();
+    let audit = ["audit", "--home", "edna", "--export", "all.jsonl"];
+    network.run(&[&audit[..], &["--tolerate", "lost=100%,narrow=100%,long=100%"]].concat()).ok();
     let saved = network.exported("all.jsonl");
     for told in told {
         assert!(saved.iter().any(|it| it["id"] == told["receipt"] && it["verdict"] == told["verdict"]), "{told}");

@@ -204,13 +204,14 @@ impl Judge {
         self.finish_with(Fault::ReceiptLost)
     }
 
-    /// The same where the log could not be read to its end. Those receipts may be there, and still fail the run.
+    /// The same where the log fell silent before it was read to its end. Those receipts may be there, and still fail the run.
     pub fn finish_unread(self) -> Summary {
         self.finish_with(Fault::ReceiptUnread)
     }
 
     fn finish_with(mut self, absence: Fault) -> Summary {
-        self.trips.lost().chain(self.overstated).for_each(|id| self.summary.faults.add(absence, id));
+        self.trips.lost().for_each(|id| self.summary.faults.add(absence, id));
+        self.overstated.into_iter().for_each(|id| self.summary.faults.add(Fault::ReceiptLost, id));
         self.exposure.exposed().for_each(|id| self.summary.faults.add(Fault::ContentExposed, id));
         for id in self.sessions.values().flat_map(SessionUse::overruns) {
             self.summary.faults.add(Fault::PayloadAfterCount, id);

@@ -307,10 +307,12 @@ fn a_detour_that_is_unproved_breaks_nothing() {
 fn a_log_that_cannot_be_read_to_its_end_fails_the_run_and_only_what_was_read_can_be_lost() {
     let mut judge = Judge::new(world());
     (0..3).for_each(|second| _ = judge.offer(&[trip(&honest(second))]));
-    judge.receipt(&receipt(&honest(0)));
-    judge.receipt(&receipt(&edited(1, |r| r.proved = false)));
+    judge.offer(&[trip(&unproved(3))]);
+    for read in [honest(0), edited(1, |r| r.proved = false), honest(3)] {
+        judge.receipt(&receipt(&read));
+    }
     let summary = judge.finish_unread();
-    assert_eq!([Fault::ReceiptLost, Fault::ReceiptUnread].map(|fault| summary.found(fault)), [1, 1]);
+    assert_eq!([Fault::ReceiptLost, Fault::ReceiptUnread].map(|fault| summary.found(fault)), [2, 1]);
     assert_eq!(summary.broken_promises().len(), 2);
 }
 

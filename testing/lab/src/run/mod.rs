@@ -95,7 +95,10 @@ pub fn run(world: World, options: &Options) -> anyhow::Result<bool> {
     (measured.ready_s, measured.proving_s) = (ready_s, recorder.first_proved_ns.map(since_start_s));
     let crashed = stage.processes.crashed().into_iter();
     measured.crashed = crashed.map(|(id, status)| format!("{} ({status})", stage.cast.member(id).name)).collect();
-    let summary = if read.is_ok() { recorder.judge.finish() } else { recorder.judge.finish_unread() };
+    let (summary, unread) = match &read {
+        Err(why) if readback::is_silence(why) => (recorder.judge.finish_unread(), "are unchecked"),
+        _ => (recorder.judge.finish(), "count as lost"),
+    };
     let (findings, world) = (Findings { summary, measured }, stage.world.clone());
     if let Some(split) = split {
         findings.save(&options.out)?;
@@ -103,7 +106,7 @@ pub fn run(world: World, options: &Options) -> anyhow::Result<bool> {
     }
     drop(stage);
     let held = findings.report(&world, &options.out)?;
-    read.context("cannot read the log back, so the unread receipts are unchecked")?;
+    read.with_context(|| format!("cannot read the log back, so the unread receipts {unread}"))?;
     caught_up.map(|()| held)
 }
 

@@ -9,6 +9,8 @@ use alibi_judge::{Disc, Judge, Receipt, Terms, Timing};
 use alibi_proof::{Country, SPEED_M_PER_S, Verdict};
 use alibi_records::receipts::{Basis, Circuit, Claim, ClaimId, Context, SNAPSHOT_LOST, SessionId};
 use alibi_records::roster::{Member, Role};
+use alibi_replica::{GroupError, Unavailable};
+use alibi_rpc::Error;
 use alibi_world::{Action, Countries, Node, Place, Policy};
 
 use super::recorder::trip_id;
@@ -52,6 +54,17 @@ pub fn read_back(
     })?;
     export.without_outranked(&report.outranked)?.finish()?;
     Ok(())
+}
+
+/// Whether reading failed only for want of answers. Any other failure may be how a loss shows.
+pub fn is_silence(why: &anyhow::Error) -> bool {
+    let is_group_silent = |why: &GroupError| {
+        matches!(
+            why,
+            GroupError::Rpc(Error::TimedOut | Error::Unreachable(_)) | GroupError::Unavailable(Unavailable::NoQuorum)
+        )
+    };
+    why.is::<alibi_witness::Error>() || why.downcast_ref().is_some_and(is_group_silent)
 }
 
 /// A directory that has gone back with its witnesses lets nobody read. A run gives no orders for it to lose, so where the
@@ -113,4 +126,19 @@ fn terms(context: &Context) -> Terms {
 fn countries(codes: &BTreeSet<Country>) -> Countries {
     let codes: Vec<_> = codes.iter().map(Country::to_string).collect();
     codes.join(" ").parse().expect("the lab's clients name only countries of the world's")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_want_of_answers_is_silence() {
+        let witnesses = alibi_witness::Error { answered: 0, needed: 3, failures: Vec::new() };
+        let of_group = |why: GroupError| anyhow::Error::from(why).context("cannot read log shard 0");
+        assert!(is_silence(&anyhow::Error::from(witnesses).context("cannot read the witnesses")));
+        assert!(is_silence(&of_group(Error::TimedOut.into())));
+        assert!(!is_silence(&of_group(Unavailable::NoWitnesses.into())));
+        assert!(!is_silence(&anyhow::anyhow!("the log has rewritten history")));
+    }
 }
