@@ -900,4 +900,4 @@ Half of the volunteers and all nine reporters stayed behind, and sent without a 
 So the aim of no failed send is met for `post` and `send-file` with `--accept-proved-content`, and missed for `send`. To meet it, a node that is told to stop would have to finish its round trips first.
 
 The test in `cli/tests/rolling` sends files through every restart, and messages through all but the instant at which a relay or an instance stops.
-It failed when the endpoint, the client or a node's calls were made to end on the new kind. It passed 18 times in 18 on two cores, in 30 to 90 s: alone, three at once, and under `tools/stall`.
+It failed when the endpoint, the client or a node's calls were made to end on the new kind. Its first form and its present one each passed 18 times in 18 on two cores, in 30 to 100 s: alone, three at once, and under `tools/stall`.
