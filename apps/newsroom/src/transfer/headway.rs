@@ -87,6 +87,18 @@ mod tests {
         }
     }
 
+    /// Only a new attempt can waive more.
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_an_upload_soon_gives_up_once_only_a_waiver_would_help() {
+        use alibi_protocol::advice::{self, Cause};
+        let (start, waiver) = (Instant::now(), Some(alibi_proof::Waiver { areas: true, ..Default::default() }));
+        let mut headway = Headway::new(start);
+        let refusal = advice::Refusal { waiver, ..Cause::UncountedResends.into() };
+        headway.see(&Status::Blocked(Refusal::Plan(refusal)), start);
+        assert!(headway.give_up_at <= start + Duration::from_secs(30), "a known issue");
+    }
+
     #[test]
     fn starting_again_makes_progress_and_a_check_that_stands_still_makes_none() {
         assert_eq!(last_progress(&[Held(900), Waiting("gone".into()), Held(0), Held(10), Held(20)]), 5);
