@@ -40,7 +40,12 @@ That argument covers the new tag's certificate, and not the old one's. An editor
 The mark is written beside the round trip that asks who the editors still are, so it adds a wait only where two syncs take longer than that.
 A home that was put back has no mark, and the first form of the mend would have waived there. So before an item of an earlier program gets a new tag, the log is asked whether it has her word of a delivery.
 
-**Cost.** Such an item waits until its policy can be proved, or until she posts it anew. So does one that 0.8.0 had begun, which left no mark. `outbox --anyway` takes one more session, and needs every shard to answer.
+An independent check then got a wrong certificate the other way round. An item left with all waived, her home was put back to its first tag, and it went again on a good link: "all content Proved". Only her home had known of the second tag.
+So nothing now leaves under a new tag until each earlier one has a saved session that names the waiver. The log then doubts that tag for good, and a home that has it learns not to replace it.
+That is done after the renaming, since a crash between the two would otherwise pass for a home that was put back. A field in the session that names the first tag would have saved the round trip, but changed the log's records and its index.
+`send-file` has no such step. It has no certificate, and a home that lacks an upload's record begins another.
+
+**Cost.** A waiver takes one short session more for each tag that it replaces. An item that may have arrived waits until its policy can be proved, or until she posts it anew. So does one that 0.8.0 had begun, which left no mark. `outbox --anyway` takes one more session, and needs every shard to answer.
 Left: the log may lack that word, after a kill just as the item was stored, or a loss or prune. If her home is then put back too, nobody remembers the delivery.
 
 ## Asking

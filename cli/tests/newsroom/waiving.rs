@@ -66,6 +66,15 @@ fn tend_unprovably(room: &Newsroom) -> String {
     })
 }
 
+/// Puts her outbox back as it was before this work.
+fn forget<T>(room: &Newsroom, work: impl FnOnce() -> T) -> T {
+    let [outbox, copy] = ["ana/outbox", "before"].map(|name| room.path(name));
+    assert!(Command::new("cp").arg("-a").args([&outbox, &copy]).status().unwrap().success());
+    let done = work();
+    fs::remove_dir_all(&outbox).and_then(|()| fs::rename(copy, outbox)).unwrap();
+    done
+}
+
 /// What `verify.html` adds to "It holds".
 fn caveat(room: &Newsroom, name: &str) -> String {
     let (file, network) = (room.path(name), Some(room.path("edna/network.toml")));
@@ -181,15 +190,25 @@ fn an_item_that_an_editor_has_goes_again_only_under_the_policy_of_its_certificat
 fn a_home_that_was_put_back_waives_nothing_of_an_item_that_has_arrived_since() {
     let room = Newsroom::start();
     let item = room.seal("--anyway -m Hello");
-    let copy = Command::new("cp").arg("-a").args(["ana/outbox", "before"].map(|it| room.path(it))).status();
-    assert!(copy.unwrap().success());
-    room.tend_outbox();
+    forget(&room, || room.tend_outbox());
     assert_eq!(room.fetch_all("edna"), [&*item]);
-    fs::remove_dir_all(room.path("ana/outbox")).unwrap();
-    fs::rename(room.path("before"), room.path("ana/outbox")).unwrap();
 
     assert_eq!(tend_unprovably(&room), item);
     assert_eq!(room.fetch_all("edna"), [&*item]);
+}
+
+#[test]
+fn a_home_that_was_put_back_neither_waives_afresh_nor_proves_an_item_that_has_gone_with_a_waiver_since() {
+    let room = Newsroom::start();
+    let item = room.seal("--anyway -m Hello");
+    assert_ne!(forget(&room, || tend_unprovably(&room)), item);
+
+    assert_eq!(tend_unprovably(&room), item);
+    let told = room.until("outbox --home ana", |told| told["items"][0]["state"]["is"] == "stored");
+    assert_eq!(told["items"][0]["state"]["facts"]["content_proved"], false);
+    let told = room.fetch("edna");
+    let proved = told["items"].as_array().unwrap().iter().map(|it| &it["facts"]["content_proved"]);
+    assert_eq!(Vec::from_iter(proved), [false, false]);
 }
 
 #[test]

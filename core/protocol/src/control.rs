@@ -107,6 +107,8 @@ pub struct Findings {
     pub item: Option<(ItemTag, Attempts, Grounds)>,
     /// Whether one of those attempts ended with her word that the item was stored.
     pub is_delivered: bool,
+    /// All that any of them waived.
+    pub waived: alibi_proof::Waiver,
     /// `None` if the operator has never disowned an anchor.
     pub disowned: Option<Disowned>,
     /// By the endpoint's clock. A client puts the log's date here, once that has saved a run of hers.

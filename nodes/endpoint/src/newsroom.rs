@@ -53,15 +53,21 @@ pub async fn findings(
     item: Option<(ItemTag, Day)>,
     running: Option<SessionId>,
 ) -> Option<Findings> {
-    let (item, is_delivered) = match item {
+    let (item, is_delivered, waived) = match item {
         Some((tag, first_day)) => {
             let trace = backend.inquiries.attempts(client, tag, first_day, running).await?;
-            (Some((tag, trace.total(), trace.grounds())), trace.is_delivered)
+            (Some((tag, trace.total(), trace.grounds())), trace.is_delivered, trace.waived().clone())
         }
-        None => (None, false),
+        None => Default::default(),
     };
     let disowned = disowned(&backend.directory).await.ok()?;
-    Some(Findings { item, is_delivered, disowned, today: Day::of(std::time::UNIX_EPOCH + alibi_net::clock::wall()) })
+    Some(Findings {
+        item,
+        is_delivered,
+        waived,
+        disowned,
+        today: Day::of(std::time::UNIX_EPOCH + alibi_net::clock::wall()),
+    })
 }
 
 /// By a confirmed read that begins now.

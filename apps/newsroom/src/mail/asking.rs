@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::proved::{ProvedOnly, Unbrought};
-use super::{Host, unless_stopped};
+use super::{Host, Item, unless_stopped};
 use crate::transfer::{Line, News};
 use alibi_client::{Profile, Reporter};
 
@@ -96,10 +96,11 @@ pub async fn attempts(line: &Line, item: ItemTag, first_day: Day) -> Option<(Att
     findings.item.map(|(_, attempts, grounds)| (attempts, grounds))
 }
 
-/// Whether the log has her word that a bureau has stored the item.
-pub async fn is_delivered(line: &Line, item: ItemTag, first_day: Day) -> anyhow::Result<bool> {
-    let found = timeout(LOG_PATIENCE, line.client().inquire(Some((item, first_day)))).await.ok().flatten();
-    Ok(found.context("the log has not said whether the item has arrived before")?.0.is_delivered)
+/// Whether the log has her word that a bureau has stored the item, or that it goes on with more waived.
+pub async fn has_gone_on(line: &Line, item: &Item) -> anyhow::Result<bool> {
+    let found = timeout(LOG_PATIENCE, line.client().inquire(Some((item.tag, item.first_day())))).await.ok().flatten();
+    let (findings, _) = found.context("the log has not said whether the item has arrived before")?;
+    Ok(findings.is_delivered || item.waived().and(&findings.waived) != item.waived())
 }
 
 /// Whether a visit has failed because no instance of the bureau lists an inbox. It then has nothing, as if it had left.

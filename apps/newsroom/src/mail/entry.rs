@@ -85,6 +85,9 @@ pub struct Item {
     pub(super) tag: ItemTag,
     /// `None` if one of those releases sealed it.
     origin: Option<Origin>,
+    /// Its earlier tags, under which the log may not know of its present waiver.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    formers: Vec<Former>,
     pub(super) body_bytes: u64,
     /// Where some of it may be, so that the next attempt can resume.
     pub(super) begun_at: Option<String>,
@@ -95,6 +98,12 @@ pub struct Item {
     /// Her saved policy at that time. Release 0.7.0 did not keep it, and it is then empty.
     #[serde(skip)]
     saved_then: Policy,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct Former {
+    tag: ItemTag,
+    waived: Waiver,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -238,6 +247,15 @@ impl Item {
         self.needs_waived.as_ref().filter(|waiver| waits && !waiver.never_twice)
     }
 
+    /// An earlier tag that stands for a smaller waiver, and that a copy of her home may still have.
+    pub(super) fn tag_to_spoil(&self) -> Option<ItemTag> {
+        self.formers.iter().find(|former| former.waived != self.waived()).map(|former| former.tag)
+    }
+
+    pub(super) fn note_spoiled(&mut self, tag: ItemTag) {
+        self.formers.retain(|former| former.tag != tag);
+    }
+
     pub(super) fn past(&self) -> Past {
         self.origin.as_ref().map_or(Past::Nothing, |origin| origin.past)
     }
@@ -340,6 +358,7 @@ impl Entry {
             needs_waived: None,
             tag: contents.statement.item,
             origin: Some(origin),
+            formers: Vec::new(),
             body_bytes: body.metadata()?.len(),
             begun_at: None,
             stored_as: None,
@@ -528,7 +547,8 @@ impl Entry {
         let tag = origin.tag(Some(&self.item.story));
         let id = ItemId::new(&reporter.identity.public(), tag);
         let (origin, (sealed_to, begun_at, stored_as)) = (Some(origin), Default::default());
-        let item = Item { id, tag, origin, sealed_to, begun_at, stored_as, ..self.item.clone() };
+        let mut item = Item { id, tag, origin, sealed_to, begun_at, stored_as, ..self.item.clone() };
+        item.formers.push(Former { tag: self.item.tag, waived: self.item.waived() });
         let folder = self.folder.with_file_name(id.to_string());
         fs::hard_link(self.parcel(), self.folder.join(item.label().to_string()))?;
         write(&self.folder.join(ENTRY), &self.item)?;

@@ -8,14 +8,14 @@ use std::time::{Duration, SystemTime};
 use alibi_proof::Waiver;
 use alibi_protocol::advice;
 use alibi_protocol::mail::Held;
-use alibi_records::receipts::Day;
+use alibi_records::receipts::{Day, ItemTag};
 use anyhow::{Context, anyhow};
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use self::shunning::Shunned;
-use super::asking::{CLOSE_PATIENCE, Editors, Spent, hang_up, is_delivered, is_spent, masthead};
+use super::asking::{CLOSE_PATIENCE, Editors, Spent, hang_up, has_gone_on, is_spent, masthead};
 use super::entry::Entry;
 use super::keeping::Stored;
 use super::{Facts, Host, Interrupted, Mailbox, News, Record, State, Support, roster, unless_stopped};
@@ -102,8 +102,12 @@ impl<H: Host> Attempt<'_, H> {
                 Err(why) if roster::may_have_left(&why) => self.connect_elsewhere(why).await,
                 connected => connected,
             };
-            let Err(why) = connected else { break connected };
-            if let Err(why) = self.waive_after(why).await {
+            let step = match (connected, self.entry.item().tag_to_spoil()) {
+                (Ok((line, profile)), Some(former)) => self.spoil(former, &line, profile.stop_after).await,
+                (Ok(connected), None) => break Ok(connected),
+                (Err(why), _) => self.waive_after(why).await,
+            };
+            if let Err(why) = step {
                 break Err(why);
             }
         };
@@ -112,6 +116,18 @@ impl<H: Host> Attempt<'_, H> {
             return Err(Stuck::Stopped.into());
         }
         connected.inspect_err(|why| self.entry.note(why))
+    }
+
+    /// Has the log save this session, which has an earlier tag and the present waiver. If her home is put back to that tag,
+    /// it can then neither pass for Proved nor be replaced again.
+    async fn spoil(&mut self, former: ItemTag, line: &Line, stop_after: Option<u32>) -> anyhow::Result<()> {
+        // No round trip leaves before its session's opening is saved.
+        let asked = unless_stopped(self.host, unless_wanted(self.entry.wanted(), roster::ask(line))).await;
+        let noted = asked.and_then(|_| self.entry.change(|item| item.note_spoiled(former)));
+        line.client().hush();
+        line.close(CLOSE_PATIENCE).await.1.ok();
+        anyhow::ensure!(!is_spent(line, stop_after), Spent);
+        noted
     }
 
     /// Gives it a tag that gets past the refusal that is `why`, or fails.
@@ -139,12 +155,12 @@ impl<H: Host> Attempt<'_, H> {
         self.make_tag(&profile, &more, first_day)
     }
 
-    /// Her home may have been put back from a copy that is older than the item's delivery.
+    /// Her home may have been put back from a copy that is older than the item's delivery, or than a later tag of it.
     async fn has_arrived_unseen(&self, profile: Profile) -> anyhow::Result<bool> {
         let (item, stop_after) = (self.entry.item(), profile.stop_after);
         let line = unless_wanted(self.entry.wanted(), self.host.connect(self.reporter, profile));
         let line = unless_stopped(self.host, line).await?;
-        let told = unless_wanted(self.entry.wanted(), is_delivered(&line, item.tag, item.first_day()));
+        let told = unless_wanted(self.entry.wanted(), has_gone_on(&line, item));
         let told = unless_stopped(self.host, told).await;
         hang_up(&line, stop_after, self.host).await.and(told)
     }
@@ -177,11 +193,14 @@ impl<H: Host> Attempt<'_, H> {
     }
 
     /// To the bureau at which the item began, or else to any that she chose. Those whose inboxes have failed it come last.
+    ///
+    /// The session has its tag, unless an earlier one is yet to be [spoiled](Self::spoil).
     async fn connect_as_chosen(&self) -> anyhow::Result<(Line, Profile)> {
         let item = self.entry.item();
         let connect = async |profile| {
-            let (story, first_day) = (Some(item.story.clone()), item.first_day());
-            let profile = Profile { story, item: Some(item.tag), first_day, waived: item.waived(), ..profile };
+            let story = Some(item.story.clone());
+            let (tag, first_day) = item.tag_to_spoil().map_or((item.tag, item.first_day()), |former| (former, Day(0)));
+            let profile = Profile { story, item: Some(tag), first_day, waived: item.waived(), ..profile };
             let line = unless_wanted(self.entry.wanted(), self.host.connect(self.reporter, profile.clone()));
             unless_stopped(self.host, line).await.map(|line| (line, profile))
         };

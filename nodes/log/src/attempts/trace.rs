@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use alibi_proof::Verdict;
+use alibi_proof::{Verdict, Waiver};
 use alibi_records::receipts::{Attempts, Body, Day, Doubt, SessionId, UNKNOWN_COUNT};
 use alibi_records::word::{Grounds, Word, Worst};
 use rangemap::RangeInclusiveSet;
@@ -110,6 +110,10 @@ impl Trace {
             self.found.sessions = sessions;
             self.found = if self.found.is_partial { self.found } else { self.found.doubting(Doubt::Loss) };
         }
+    }
+
+    pub fn waived(&self) -> &Waiver {
+        &self.evidence.waived
     }
 
     pub fn total(&self) -> Attempts {
