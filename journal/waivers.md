@@ -38,7 +38,7 @@ That argument covers the new tag's certificate, and not the old one's. An editor
 | **No new tag once the cover may have left** | Nobody can open an item without its cover, which goes last. So every item that has a certificate keeps its policy for good. |
 
 The mark is written beside the round trip that asks who the editors still are, so it adds a wait only where two syncs take longer than that.
-A home that was put back has no mark, and the first form of the mend would have waived there. So before an item of an earlier program gets a new tag, the log is asked whether it has her word of a delivery.
+A home that was put back has no mark, and the first form of the mend would have waived there. So before an item of an earlier program gets a new tag, the log is asked whether it has her word of a delivery. Any other attempt that it has counts as one that had left.
 
 An independent check then got a wrong certificate the other way round. An item left with all waived, her home was put back to its first tag, and it went again on a good link: "all content Proved". Only her home had known of the second tag.
 So nothing now leaves under a new tag until each earlier one has a saved session that names the waiver. The log then doubts that tag for good, and a home that has it learns not to replace it.

@@ -212,6 +212,16 @@ fn a_home_that_was_put_back_neither_waives_afresh_nor_proves_an_item_that_has_go
 }
 
 #[test]
+fn a_home_that_was_put_back_owns_to_an_attempt_that_only_the_log_remembers() {
+    let room = Newsroom::start();
+    room.run("post --home ana --story docks --later --anyway -m Hello").ok();
+    forget(&room, || room.run_until("outbox --home ana", |ran| ran.err.contains("has no editor")));
+    room.add_editor("dora", "docks");
+    tend_unprovably(&room);
+    assert_eq!(room.fetch("dora")["items"][0]["facts"]["attempts"]["is_partial"], true);
+}
+
+#[test]
 fn every_command_that_waives_in_asking_after_an_item_says_so() {
     let room = Newsroom::at(BESIDE_BELGIUM, "");
     room.run(&format!("settings --home ana --never BE,{FAR}")).ok();

@@ -96,11 +96,23 @@ pub async fn attempts(line: &Line, item: ItemTag, first_day: Day) -> Option<(Att
     findings.item.map(|(_, attempts, grounds)| (attempts, grounds))
 }
 
-/// Whether the log has her word that a bureau has stored the item, or that it goes on with more waived.
-pub async fn has_gone_on(line: &Line, item: &Item) -> anyhow::Result<bool> {
+/// What the log knows of an item's present tag.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Seen {
+    Never,
+    Begun,
+    /// It has her word that a bureau has stored the item, or that it goes on with more waived.
+    GoneOn,
+}
+
+pub async fn seen(line: &Line, item: &Item) -> anyhow::Result<Seen> {
     let found = timeout(LOG_PATIENCE, line.client().inquire(Some((item.tag, item.first_day())))).await.ok().flatten();
     let (findings, _) = found.context("the log has not said whether the item has arrived before")?;
-    Ok(findings.is_delivered || item.waived().and(&findings.waived) != item.waived())
+    Ok(match findings.item {
+        _ if findings.is_delivered || item.waived().and(&findings.waived) != item.waived() => Seen::GoneOn,
+        Some((_, attempts, _)) if attempts.sessions > 0 => Seen::Begun,
+        _ => Seen::Never,
+    })
 }
 
 /// Whether a visit has failed because no instance of the bureau lists an inbox. It then has nothing, as if it had left.

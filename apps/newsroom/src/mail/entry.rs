@@ -537,9 +537,10 @@ impl Entry {
         policy: &Policy,
         more: &Waiver,
         first_day: Day,
+        has_left: bool,
     ) -> anyhow::Result<()> {
         let past = match &self.item {
-            item if !item.has_left() => Past::Nothing,
+            _ if !has_left => Past::Nothing,
             _ if policy.never_twice => Past::NotKnown,
             item => item.past().max(Past::Proved),
         };

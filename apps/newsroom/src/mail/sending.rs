@@ -15,7 +15,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use self::shunning::Shunned;
-use super::asking::{CLOSE_PATIENCE, Editors, Spent, hang_up, has_gone_on, is_spent, masthead};
+use super::asking::{CLOSE_PATIENCE, Editors, Seen, Spent, hang_up, is_spent, masthead, seen};
 use super::entry::Entry;
 use super::keeping::Stored;
 use super::{Facts, Host, Interrupted, Mailbox, News, Record, State, Support, roster, unless_stopped};
@@ -137,11 +137,11 @@ impl<H: Host> Attempt<'_, H> {
         let item = self.entry.item();
         let profile = item.profile(self.reporter, None).map(|it| Profile { waived: item.waived(), ..it });
         let more = profile.ok().and_then(|it| Some((waiver_after(&it, &why)?, it)));
-        if let Some((more, profile)) = &more
-            && !self.has_made_tag
-            && !self.entry.may_have_arrived()
-            && self.has_arrived_unseen(Profile { waived: more.clone(), ..profile.clone() }).await?
-        {
+        let seen = match more.clone().filter(|_| !self.has_made_tag && !self.entry.may_have_arrived()) {
+            Some((waived, profile)) => self.ask_the_log(Profile { waived, ..profile }).await?,
+            None => Seen::Never,
+        };
+        if seen == Seen::GoneOn {
             self.entry.note_arrival().await?;
         }
         if let Some(Refusal::Plan(refusal)) = why.downcast_ref()
@@ -151,23 +151,24 @@ impl<H: Host> Attempt<'_, H> {
             anyhow::bail!("{}. {CERTIFIED}", advice::Refusal { waiver: None, ..refusal.clone() });
         }
         let (more, profile) = more.ok_or(why)?;
-        let first_day = if item.has_left() { item.first_day() } else { Day::of(SystemTime::now()) };
-        self.make_tag(&profile, &more, first_day)
+        let has_left = item.has_left() || seen == Seen::Begun;
+        let first_day = if has_left { item.first_day() } else { Day::of(SystemTime::now()) };
+        self.make_tag(&profile, &more, first_day, has_left)
     }
 
-    /// Her home may have been put back from a copy that is older than the item's delivery, or than a later tag of it.
-    async fn has_arrived_unseen(&self, profile: Profile) -> anyhow::Result<bool> {
+    /// Her home may have been put back from a copy that is older than some attempts, or than a later tag.
+    async fn ask_the_log(&self, profile: Profile) -> anyhow::Result<Seen> {
         let (item, stop_after) = (self.entry.item(), profile.stop_after);
         let line = unless_wanted(self.entry.wanted(), self.host.connect(self.reporter, profile));
         let line = unless_stopped(self.host, line).await?;
-        let told = unless_wanted(self.entry.wanted(), has_gone_on(&line, item));
+        let told = unless_wanted(self.entry.wanted(), seen(&line, item));
         let told = unless_stopped(self.host, told).await;
         hang_up(&line, stop_after, self.host).await.and(told)
     }
 
-    fn make_tag(&mut self, profile: &Profile, more: &Waiver, first_day: Day) -> anyhow::Result<()> {
+    fn make_tag(&mut self, profile: &Profile, more: &Waiver, first_day: Day, has_left: bool) -> anyhow::Result<()> {
         let former = self.entry.item().id;
-        self.entry.make_tag(self.reporter, &profile.policy, more, first_day)?;
+        self.entry.make_tag(self.reporter, &profile.policy, more, first_day, has_left)?;
         self.has_made_tag = true;
         self.host.tell(self.entry.item(), News::Renamed(former));
         Ok(())
@@ -241,7 +242,7 @@ impl<H: Host> Attempt<'_, H> {
                 Ok(sent) => return Ok(sent),
                 Err(first_day) => first_day,
             };
-            self.make_tag(&profile, &Waiver::default(), first_day)?;
+            self.make_tag(&profile, &Waiver::default(), first_day, false)?;
             (line, profile) = self.connect().await?;
         }
     }
