@@ -31,6 +31,8 @@ WINDOW_S = 5
 # A cold start's steady rate is that of its last seconds.
 STEADY_S = 20
 BACK = 0.9
+# This part of the clients, the busiest, count as heavy senders.
+HEAVY = 0.1
 STOLEN_SHARE, MEAN_THEFT_S = 0.2, 0.002
 FIGURES = [
     "share_of_offered", "share_of_sent", "reply_overhead_p99_ms", "saved_p99_ms", "held_p99_ms", "cpu_us_per_round_trip",
@@ -62,25 +64,47 @@ def thieves() -> Iterator[None]:
         yield
 
 
+def offers_in(history: Path) -> Iterator[tuple[str, int, int | None]]:
+    """Each offer's client and time, and when the last of its attempts was saved, if all were Proved and saved."""
+    offers: dict[object, list[tuple[str, int, Any]]] = defaultdict(list)
+    with history.open(encoding="utf-8") as file:
+        for trip in map(json.loads, file):
+            saved_us = trip["saved_us"] if trip["outcome"] == "proved" and "waived" not in trip else None
+            offers[trip.get("retry_of") or trip["id"] or object()].append((trip["client"], trip["offered_us"], saved_us))
+    for attempts in offers.values():
+        clients, offered_us, saved_us = zip(*attempts, strict=True)
+        yield clients[0], min(offered_us), None if None in saved_us else max(saved_us)
+
+
 def in_time_by_second(report: dict[str, Any], history: Path) -> list[float]:
     """Each second's Proved and saved, times the share of them that was in time among the clients that were kept.
 
     Releases before 0.9.0 do not report that, so it is worked out in this way for all.
     """
-    offers: dict[object, list[tuple[int, Any]]] = defaultdict(list)
-    with history.open(encoding="utf-8") as file:
-        for trip in map(json.loads, file):
-            saved_us = trip["saved_us"] if trip["outcome"] == "proved" and "waived" not in trip else None
-            offers[trip.get("retry_of") or trip["id"] or object()].append((trip["offered_us"], saved_us))
     saved, in_time = Counter[int](), Counter[int]()
-    for attempts in offers.values():
-        offered_us, times_us = min(offered_us for offered_us, _ in attempts), [saved_us for _, saved_us in attempts]
-        if None not in times_us:
+    for _, offered_us, saved_us in offers_in(history):
+        if saved_us is not None:
             saved[offered_us // 1_000_000] += 1
-            in_time[offered_us // 1_000_000] += max(times_us) - offered_us <= IN_TIME_US
+            in_time[offered_us // 1_000_000] += saved_us - offered_us <= IN_TIME_US
     overall = in_time.total() / max(1, saved.total())
     shares = (in_time[second] / saved[second] if saved[second] else overall for second in range(sys.maxsize))
     return [count * share for count, share in zip(report["proved_saved_by_second"], shares, strict=False)]
+
+
+def shares_by_sender(clients: Path, history: Path) -> dict[str, float]:
+    """The share of offers that was Proved and saved, by kind of sender, among the clients that were kept."""
+    with clients.open(encoding="utf-8", newline="") as file:
+        rows = sorted(csv.DictReader(file), key=lambda row: -float(row["per_minute"]))
+    kinds = {
+        row["name"]: ("echo" if row["virtual"] == "true" else "own", "heavy" if rank < HEAVY * len(rows) else "light")
+        for rank, row in enumerate(rows)
+    }
+    offered, saved = Counter[str](), Counter[str]()
+    for client, offered_us, saved_us in offers_in(history):
+        if offered_us >= 0:
+            offered.update(kinds[client])
+            saved.update(kinds[client] if saved_us is not None else ())
+    return {kind: round(saved[kind] / count, 3) for kind, count in sorted(offered.items())}
 
 
 def mean(counts: list[float]) -> int:
@@ -172,7 +196,8 @@ def main() -> int:
             command += [f"--hosts={options.listen}", "--host=0", f"--begin-at={begin_at:.0f}", "--linger-s=0"]
         with thieves() if options.row == "steal" else contextlib.nullcontext():
             status = subprocess.run([*command, f"--keep-clients={options.keep_clients}"], check=False, stdout=sys.stderr)
-        print(json.dumps(figures(options.row, run, began_s), separators=(",", ":")))
+        senders = {"share_by_sender": shares_by_sender(world / "clients.csv", run / "history.jsonl")}
+        print(json.dumps(figures(options.row, run, began_s) | senders, separators=(",", ":")))
     return status.returncode
 
 
