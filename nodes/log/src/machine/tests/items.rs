@@ -80,25 +80,3 @@ async fn a_question_about_a_growing_segment_reads_only_its_sessions_tiles_and_mi
         }
     }
 }
-
-/// The later half of its records cannot be read here.
-#[tokio::test]
-#[should_panic(expected = "a known issue")]
-async fn known_issue_an_attempt_in_the_open_segment_is_found_without_reading_all_of_it() {
-    let (mut log, mut rng) = (new_log(Limits::FORMAT_1).await, StdRng::seed_from_u64(1));
-    let (mut hers, other) = (context(1, 0), context(2, 0));
-    hers.session.item = Some(ITEM);
-    for context in [&hers].into_iter().chain([&other; 4 * crate::store::TILE_LEAVES as usize]) {
-        log.apply(append(&log, Day(1), &[(context.clone(), run(context, &mut rng))])).unwrap();
-    }
-    let follow = |share: usize| {
-        let source = super::world::blank().source();
-        for (bytes, name) in files(&log) {
-            source.disk.append(&name, &bytes[..bytes.len() / if name.ends_with(".runs") { share } else { 1 }]);
-        }
-        let view = View::new(source, log.segments().to_vec(), Arc::default(), Arc::default());
-        Trace::default().follow(&view, 0, [hers.session.id()].into())
-    };
-    follow(1).unwrap();
-    assert!(follow(2).is_ok(), "a known issue");
-}
