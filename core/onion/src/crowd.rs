@@ -285,6 +285,23 @@ mod tests {
         assert_eq!(Scene::new(3).run(20.0, |_| 50_000..900_000), None);
     }
 
+    /// The endpoint does not know whose a circuit is.
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_one_reporter_with_a_third_of_the_circuits_limits_nobody() {
+        let share = Scene::new(300).run(20.0, |circuit| if circuit < 100 { 50_000..900_000 } else { 0..100 });
+        assert_eq!(share, None, "a known issue");
+    }
+
+    /// As on a host that takes cores from the machine.
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_a_limit_ends_under_delays_that_less_load_does_not_shorten() {
+        let mut scene = Scene::new(300);
+        assert!(scene.run(1.0, |_| 15_000..90_000).is_some());
+        assert_eq!(scene.run(120.0, |_| 0..4_000), None, "a known issue");
+    }
+
     #[test]
     fn a_stall_and_delays_that_endanger_no_proof_begin_no_limit() {
         let mut scene = Scene::new(300);

@@ -127,3 +127,29 @@ impl Traffic {
         turn.reached(self.queues.queued_until()) && self.budget.allows(turn)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use alibi_onion::crowd::Advice;
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+    use crate::DriverState;
+
+    #[test]
+    fn packets_are_scarce_by_her_endpoints_word_or_else_after_repeated_queues() {
+        let is_scarce = |share, queues_ms: &[u64], after_s| {
+            let (mut traffic, shared) =
+                (Traffic::default(), &mut DriverState::new(Vec::new(), StdRng::seed_from_u64(1)));
+            let turn = &mut Turn::new(Stamp::default(), shared);
+            traffic.door.advised(Advice::new(share, false), turn.now);
+            queues_ms.iter().for_each(|&ms| traffic.answered(Asked::InDoubt, Duration::from_millis(ms), turn));
+            traffic.are_packets_scarce(turn.now + Duration::from_secs(after_s))
+        };
+        assert!(
+            is_scarce(Some(1.0), &[20], 30) && !is_scarce(Some(1.0), &[], 0) && !is_scarce(Some(1.3), &[20, 50], 0)
+        );
+        assert!(is_scarce(None, &[20, 50], 5) && !is_scarce(None, &[20], 0) && !is_scarce(None, &[20, 50], 11));
+    }
+}

@@ -36,14 +36,35 @@ fn a_slow_log_costs_no_more_cells_than_one_for_each_run_and_holds_up_no_message(
     for (seed, delay_ms) in [(1, 1_500), (2, 3_000), (3, 4_500)] {
         let mut sim = working(seed);
         sim.load(20, 3.0);
-        let (runs, calm) = (sim.bureau.runs, cells_of(&mut sim, 60, 3.0));
+        let (runs, calm) = (sim.bureau.runs, cells_of(&mut sim, 240, 3.0));
         let calm_runs = sim.bureau.runs - runs;
         sim.bureau.log_delay = Duration::from_millis(delay_ms);
-        let slow = cells_of(&mut sim, 60, 3.0);
+        let slow = cells_of(&mut sim, 240, 3.0);
         let slow_runs = sim.bureau.runs - runs - calm_runs;
         assert!(slow < calm + 0.5 && slow_runs < calm_runs * 5 / 4, "{calm} to {slow}, {calm_runs} to {slow_runs}");
         sim.run_s(10);
         assert!(sim.history().values().all(Trip::is_proved));
+    }
+}
+
+#[test]
+fn one_hiccup_makes_no_later_receipt_wait_longer() {
+    for seed in 0..10 {
+        let mut sim = working(seed);
+        sim.load(20, 0.5);
+        sim.run_s(3);
+        sim.slow = Some((ENDPOINT, 25..=25));
+        sim.offer();
+        sim.run(RTT);
+        sim.slow = None;
+        sim.run_s(2);
+        assert!(sim.core.traffic.queues.has_met_one(sim.now), "seed {seed}");
+        let first = sim.offer();
+        sim.load(20, 0.5);
+        sim.run_s(4);
+        let wait = |(_, trip): (_, &Trip)| trip.saved.unwrap().0.at_least_since(trip.replied.unwrap());
+        let longest = sim.history().range(first..).map(wait).max().unwrap();
+        assert!(longest < Duration::from_millis(2_100), "seed {seed}: {longest:?}");
     }
 }
 

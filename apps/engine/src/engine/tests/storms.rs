@@ -58,6 +58,26 @@ fn a_long_queue_that_is_hers_alone_limits_her_only_while_it_lasts() {
     }
 }
 
+/// Her endpoint has too few clients to see a crowd. An offer that has waited 4 s can no longer be in time.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_without_advice_no_stale_offers_pile_up_behind_a_long_queue() {
+    let mut sim = usual(430);
+    let first = sim.offer();
+    sim.slow = Some((ENDPOINT, 100..=400));
+    let offers = Vec::from_iter((0..30).map(|_| {
+        sim.run(Duration::from_millis(200));
+        (sim.now, sim.offer())
+    }));
+    sim.slow = None;
+    sim.run_s(15);
+    let trips = sim.history();
+    let is_stale =
+        |(at, tag): &&(Stamp, u64)| trips[tag].sent.is_some_and(|sent| *at + Duration::from_secs(4) < sent.at);
+    assert!(trips.range(first..).any(|(_, trip)| trip.is_proved()));
+    assert_eq!(offers.iter().filter(is_stale).count(), 0, "a known issue");
+}
+
 #[test]
 fn one_that_has_not_sped_up_spends_on_probes_and_circuits_no_more_than_she_would_on_messages() {
     let mut packets = 0;
