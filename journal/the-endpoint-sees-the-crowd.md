@@ -91,6 +91,8 @@ The last row's p99 is worse on two seeds of three, and was not traced. On seed 7
 
 ## What is left
 
+[Later work](after-the-crowd.md) mended the slow receipts, and went on with the onsets and the start.
+
 - The chooser's debt, the backlog's pace and the relays' scores are still apart.
 - Outside a crowd an offer is still held up to 10 s, oldest first.
 - Each circuit has a vote, so one reporter with many could keep a limit on those who have lately met a queue.
