@@ -39,6 +39,16 @@ Never-twice gained most, from 25% to 43%. The first 64 have no landmark in Paris
 `advise --reporters FILE` puts the operator's own list in place of the refused, and an empty map in place of the planners'. The weighing is the same code.
 Without relays no site serves anyone, so each site is given volunteers, and it cannot say where those are most wanted. It chooses one addition at a time, so it leaves out never-twice, which needs several at once.
 With 30 sites and eight choices it took 1.1 s for 30 groups, and 4.4 s for 2,000, in a development build on a busy machine. Its choices were not compared with those of `planning sites`.
+At its limits, 256 sites and 2,000 groups, it took 5 s of a core, and 60 s with five choices.
+
+An independent check built what it chose in the simulator: three draws of 23 groups, 16 sites with five volunteers each, and up to eight choices. A group counted as served if over 80% of its messages were Proved.
+
+| Delays | Groups that it called served, and that were | That it did not, and that were |
+|---|---|---|
+| The default, up to 1.15 times fibre's | 62 of 62 | 0 of 7 |
+| Measured pings | 47 of 62 | 0 of 7 |
+
+Fourteen of the fifteen misses were refused outright. It counts a group alike however little it has to spare, which is the likely cause, and was not shown.
 
 ## Sending anyway
 

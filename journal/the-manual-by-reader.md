@@ -23,3 +23,11 @@ The steps that need systemd, several hosts or an old release were not run again.
 - The old forecast's example, from São Paulo while avoiding Russia, was a policy that `alibi explain` says cannot be proved at Paris without a landmark near her. The new one proves.
 - A first draft offered `--anyway` for a bureau that is in a forbidden country. Running it showed that the item then waits, since no waiver allows such a bureau.
 - No test had checked links. `every_link_leads_to_a_file_and_a_heading` now does, for all Markdown.
+
+**The last steps.** An independent reader then ran the web exit, a prune that deletes, a stranded cosigner, `restore --without-archive`, and a forgotten shard whose hosts were gone. Those held, but for an unsaid stop of the replicas before a second restore.
+Shutting out a former operator failed as one sequence, although each step worked alone. It replaces every node that anyone's files name, and the steps did not say whom to tell.
+
+| Once all were replaced | What happened | What mends it |
+|---|---|---|
+| The directory's replicas | A running endpoint refused the new ones, so no desk could fetch and `status` called it down. Editors found no log, and a volunteer's relay was unlisted after its next restart. | The new `network.toml`, in every home |
+| The endpoint and the landmark | A reporter who had not connected while old and new both ran could not send, even with `--via-landmark` and the new `network.toml`. | A new invitation |
