@@ -166,8 +166,6 @@ impl Desk {
             );
         }
 
-        let learned = self.learn_signs(&stock.answered, shards).await;
-        report.troubles.extend(learned.context("cannot learn which items other editors have answered").err());
         let (taker, stock) = (&Taker::new(self, shards, out, under_way), &stock);
         let mut wanted = Vec::from_iter(stock.copies.clone());
         // An item that has left the stores may still lack its certificate.
@@ -242,6 +240,9 @@ impl Desk {
             }
         }
         drop(takes);
+        // A sign counts only for an item that she has.
+        let learned = self.learn_signs(&stock.answered, shards).await;
+        report.troubles.extend(learned.context("cannot learn which items other editors have answered").err());
         report.troubles.extend((!left.is_empty()).then(|| Left(left).into()));
         report.items.sort_by_key(|fetched| (fetched.item.written_ms, fetched.item.id));
 
