@@ -26,23 +26,12 @@ fn take_ip() -> TcpListener {
 }
 
 impl Network {
-    fn say(&self, line: &str) -> String {
-        self.run(&Vec::from_iter(line.split(' '))).ok()
-    }
-
     fn replicas(&self) -> [String; 3] {
         LOG_PORTS.map(|port| format!("log-{port}"))
     }
 
     fn stop_log(&mut self) {
         self.replicas().iter().for_each(|name| self.kill(name));
-    }
-
-    fn give_stores(&self, disk_gb: &str) {
-        let stores = ["a", "b"].map(|store| self.path(store));
-        stores.iter().for_each(|store| fs::create_dir_all(store).unwrap());
-        fs::write(self.path("stores.toml"), format!("folders = {stores:?}\ndisk_gb = {disk_gb}")).unwrap();
-        self.say("admin archive stores.toml");
     }
 
     fn days_in(&self, store: &str) -> usize {

@@ -10,6 +10,7 @@ mod opening;
 mod storing;
 #[path = "../outages/switch.rs"]
 mod switch;
+mod tray;
 
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
@@ -24,6 +25,24 @@ const STORED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade/stored"
 const LISTINGS: [(&str, &[&str]); 2] =
     [("members.txt", &["admin", "members"]), ("settings.txt", &["settings", "--home", "ana"])];
 const SEND_FILM: [&str; 6] = ["send-file", "film", "--home", "bo", "--story", "film"];
+
+/// Small enough that the replicas drop most of a stored shard.
+const DISK_GB: &str = "1e-4";
+
+impl Network {
+    #[track_caller]
+    fn say(&self, line: &str) -> String {
+        self.run(&Vec::from_iter(line.split(' '))).ok()
+    }
+
+    /// Gives the log an archive, or tells it where its stores were unpacked.
+    fn give_stores(&self, disk_gb: &str) {
+        let stores = ["a", "b"].map(|store| self.path(store));
+        stores.iter().for_each(|store| fs::create_dir_all(store).unwrap());
+        fs::write(self.path("stores.toml"), format!("folders = {stores:?}\ndisk_gb = {disk_gb}")).unwrap();
+        self.say("admin archive stores.toml");
+    }
+}
 
 /// Keeps other runs of these tests off [`STORED_IP`] for as long as the result lives.
 fn take_stored_ip() -> TcpListener {

@@ -8,7 +8,9 @@ use alibi_base::{Hash, Home, Identity};
 use serde_json::{Value, json};
 
 use crate::common::{FAR, Network, PLACE, THIS_BUILD, VOLUNTEERS, eventually};
-use crate::{LISTINGS, SEND_FILM, STORED, STORED_IP, is_replica, read, start_inbox, take_stored_ip, write_film};
+use crate::{
+    DISK_GB, LISTINGS, SEND_FILM, STORED, STORED_IP, is_replica, read, start_inbox, take_stored_ip, tray, write_film,
+};
 
 #[test]
 fn all_that_a_release_stored_opens_whole() {
@@ -30,6 +32,10 @@ fn all_that_a_release_stored_opens_whole() {
         network.environment = Box::new(|_| vec![(alibi_survey::REBOOTS_VARIABLE, "1".into())]);
         let unpacked = Command::new("tar").arg("-xmzf").arg(archive).current_dir(network.path(".")).status();
         assert!(unpacked.unwrap().success());
+        let is_since_0_9 = network.path("dora").exists();
+        if is_since_0_9 {
+            network.give_stores(DISK_GB);
+        }
         exports_verify(&network);
         nodes_start(&mut network, &release);
         // Since 0.4, a segment has its snapshots from the start, and stays open through an upgrade.
@@ -47,12 +53,15 @@ fn all_that_a_release_stored_opens_whole() {
         std::thread::scope(|scope| {
             scope.spawn(|| network.run(&["send", "--home", "gone", "--via-landmark", "hello"]).fails(1, "revoked"));
             scope.spawn(|| an_old_invitation_works(&network));
-            the_upload_starts_again(&network);
+            the_upload_ends(&network, if is_since_0_9 { "Resuming: the inbox has" } else { "It starts again" });
         });
         assert_eq!(fs::read_dir(network.path("inbox/messages")).unwrap().count(), 4 + network.repeats());
+        if is_since_0_9 {
+            tray::opens(&network);
+        }
         if network.path("cy").exists() {
             items_and_replies_arrive(&network);
-            a_new_spare_hands_them_over_after_a_change_of_keys(&network);
+            a_new_spare_hands_them_over_after_a_change_of_keys(&network, is_since_0_9);
         }
         the_backup_is_encrypted_as_it_goes_on(&network, &release);
         the_backup_restores(&mut network);
@@ -203,23 +212,29 @@ fn the_old_segment_gets_an_index(network: &Network) {
     assert!(network.run(&["audit", "--home", "edna", "--story", "harbour"]).out.contains("2 Proved, 0 Unproved"));
 }
 
-/// The log gives an editor every receipt of an old export, and still extends what she saw before.
+/// The log gives an editor every receipt of an old export.
 fn log_holds(network: &Network, old_export: &str) {
+    assert_eq!(log_has(network), receipts(network, old_export));
+}
+
+/// The log must also extend what the editor saw before.
+fn log_has(network: &Network) -> BTreeSet<String> {
     // An audit that cannot read the log leaves an earlier export as it is.
     fs::remove_file(network.path("now.jsonl")).ok();
     let audit = network.run(&["audit", "--home", "edna", "--export", "now.jsonl"]);
     assert!(!audit.out.contains("rewritten") && network.path("now.jsonl").exists(), "{audit:?}");
     network.run(&["verify", "now.jsonl", "--network", "edna/network.toml"]).ok();
-    let receipts = |export| -> BTreeSet<String> {
-        let timeless = |line| {
-            let mut receipt: Value = serde_json::from_str(line).unwrap();
-            let evidence = receipt["evidence"].as_object_mut().unwrap();
-            evidence.retain(|field, _| field != "checkpoint" && field != "path");
-            receipt.to_string()
-        };
-        read(network, export).lines().map(timeless).collect()
+    receipts(network, "now.jsonl")
+}
+
+fn receipts(network: &Network, export: &str) -> BTreeSet<String> {
+    let timeless = |line| {
+        let mut receipt: Value = serde_json::from_str(line).unwrap();
+        let evidence = receipt["evidence"].as_object_mut().unwrap();
+        evidence.retain(|field, _| field != "checkpoint" && field != "path");
+        receipt.to_string()
     };
-    assert_eq!(receipts("now.jsonl"), receipts(old_export));
+    read(network, export).lines().map(timeless).collect()
 }
 
 fn people_carry_on(network: &Network) {
@@ -240,9 +255,9 @@ fn an_old_invitation_works(network: &Network) {
     network.past_stalls(|| network.run(&["send", "--home", "stringer", "hello"])).ok();
 }
 
-fn the_upload_starts_again(network: &Network) {
+fn the_upload_ends(network: &Network, words: &str) {
     let (film, ran) = (write_film(network), network.run(&SEND_FILM));
-    assert!(ran.err.contains("It starts again") && ran.err.contains("All of its content went by Proved"), "{ran:?}");
+    assert!(ran.err.contains(words) && ran.err.contains("All of its content went by Proved"), "{ran:?}");
     let path = ran.out.strip_prefix("Stored as ").and_then(|rest| rest.split(',').next());
     assert!(fs::read(network.path("inbox").join(path.expect("it is stored"))).unwrap() == film);
 }
@@ -254,7 +269,7 @@ fn items_and_replies_arrive(network: &Network) {
             fs::read_dir(network.path("items"))
                 .unwrap()
                 .map(|it| it.unwrap().path())
-                .filter(|it| it.join("message.txt").exists()),
+                .filter(|it| fs::read_to_string(it.join("item.json")).is_ok_and(|about| about.contains("\"sealed\""))),
         )
     };
     network
@@ -270,7 +285,7 @@ fn items_and_replies_arrive(network: &Network) {
         let ran = run("replies --home cy");
         (ran.out.contains(" read\n") && ran.out.contains(" unread\n")).then_some(()).ok_or(ran)
     });
-    let listed = run("desk list --home edna --out items").ok();
+    let listed = run("desk list --home edna --out items --story sealed").ok();
     let previews = BTreeSet::from_iter(listed.lines().filter_map(|line| line.strip_prefix("  | ")));
     assert!(previews.into_iter().eq(["fetched", "stored", "waiting"]), "{listed}");
     assert_eq!(listed.matches("unread; you have answered").count(), 1, "{listed}");
@@ -279,7 +294,7 @@ fn items_and_replies_arrive(network: &Network) {
 }
 
 /// The backup is then restored by a key that it does not know.
-fn a_new_spare_hands_them_over_after_a_change_of_keys(network: &Network) {
+fn a_new_spare_hands_them_over_after_a_change_of_keys(network: &Network, is_since_0_9: bool) {
     let run = |line: &str| {
         let words = Vec::from_iter(line.split(' '));
         eventually(line, || match network.run(&words) {
@@ -288,8 +303,12 @@ fn a_new_spare_hands_them_over_after_a_change_of_keys(network: &Network) {
         })
     };
     let kept = || run("outbox --home cy").matches("only one key").count();
-    assert_eq!(kept(), 2);
-    run(run("desk spare --home edna --out stick").lines().find_map(|line| line.strip_prefix("  alibi ")).unwrap());
+    // Earlier releases dropped the item that she had fetched, and gave her no spare.
+    assert_eq!(kept(), 2 + usize::from(is_since_0_9));
+    let told = run("desk spare --home edna --out stick");
+    if !is_since_0_9 {
+        run(told.lines().find_map(|line| line.strip_prefix("  alibi ")).unwrap());
+    }
     run("desk fetch --home edna --out items");
     assert_eq!(kept(), 0);
     // Her file is from before the release's own change, and so lacks the keys that this one puts to use.
@@ -332,5 +351,10 @@ fn the_backup_restores(network: &mut Network) {
     });
     network.await_status("receipts: ");
     fs::remove_file(network.path("edna/data/checkpoints.toml")).unwrap();
-    log_holds(network, "backed-up.jsonl");
+    if network.path("stores.toml").exists() {
+        // The archive gives back later receipts too.
+        assert!(log_has(network).is_superset(&receipts(network, "backed-up.jsonl")));
+    } else {
+        log_holds(network, "backed-up.jsonl");
+    }
 }

@@ -8,7 +8,8 @@ use std::{fs, io};
 use crate::common::gate::Gate;
 use crate::common::{FAR, Network, Ran, eventually};
 use crate::{
-    LISTINGS, SEND_FILM, STORED, STORED_IP, inbox_service, released_program, start_inbox, take_stored_ip, write_film,
+    DISK_GB, LISTINGS, SEND_FILM, STORED, STORED_IP, inbox_service, released_program, start_inbox, take_stored_ip,
+    tray, write_film,
 };
 
 const AREA: &str = r#"{"type": "Polygon", "coordinates": [[[170, -45], [171, -45], [171, -44], [170, -45]]]}"#;
@@ -20,6 +21,7 @@ fn a_release_stores_one_of_everything() {
     let mut network = Network::empty(STORED_IP, released_program()).found(&inbox_service(STORED_IP));
     start_inbox(&mut network);
     enrol_people(&mut network);
+    tray::store(&network);
     leave_half_an_upload(&mut network);
     leave_items_and_replies(&network);
     let save = |name: &str, said: String| fs::write(network.path(name), said).unwrap();
@@ -27,6 +29,9 @@ fn a_release_stores_one_of_everything() {
 
     send("before the backup").ok();
     network.run(&["retention", "hold", "case-17", "--story", "harbour"]).ok();
+    network.say("retention hold settled --story sealed");
+    network.say("retention prune --before 2000-01-01");
+    network.say("retention release settled");
     network.run(&["audit", "--home", "edna", "--export", "backed-up.jsonl"]).fails(1, "Unproved");
     network.run(&["admin", "backup", "backup"]).ok();
     send("after the backup").ok();
@@ -45,7 +50,7 @@ fn a_release_stores_one_of_everything() {
     assert!(Command::new("tar").args(options).current_dir(network.path(".")).status().unwrap().success());
 }
 
-/// Reporters, editors, someone revoked, a volunteer with a cap, a ban, and a change of keys.
+/// Reporters, editors, someone revoked, a volunteer with a cap, a ban, a change of keys, and an archive.
 fn enrol_people(network: &mut Network) {
     ["ana", "bo", "gone"].iter().for_each(|name| network.join(name));
     network.run(&["admin", "revoke", "gone"]).ok();
@@ -62,7 +67,7 @@ fn enrol_people(network: &mut Network) {
     let status: serde_json::Value = serde_json::from_str(&status).unwrap();
     network.run(&["admin", "ban", status["key"].as_str().unwrap()]).ok();
     network.run(&["admin", "change-keys"]).ok();
-    // Release 0.7.0 takes no file after that until its log has restarted.
+    network.give_stores(DISK_GB);
     for name in network.names().iter().filter(|name| name.starts_with("log-")) {
         network.kill(name);
         network.start_node(name);
