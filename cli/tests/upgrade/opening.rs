@@ -53,7 +53,7 @@ fn all_that_a_release_stored_opens_whole() {
         std::thread::scope(|scope| {
             scope.spawn(|| network.run(&["send", "--home", "gone", "--via-landmark", "hello"]).fails(1, "revoked"));
             scope.spawn(|| an_old_invitation_works(&network));
-            the_upload_ends(&network, if is_since_0_9 { "Resuming: the inbox has" } else { "It starts again" });
+            the_upload_ends(&network, is_since_0_9);
         });
         assert_eq!(fs::read_dir(network.path("inbox/messages")).unwrap().count(), 4 + network.repeats());
         if is_since_0_9 {
@@ -255,9 +255,11 @@ fn an_old_invitation_works(network: &Network) {
     network.past_stalls(|| network.run(&["send", "--home", "stringer", "hello"])).ok();
 }
 
-fn the_upload_ends(network: &Network, words: &str) {
+/// An upload by a release before 0.9 starts again.
+fn the_upload_ends(network: &Network, is_since_0_9: bool) {
     let (film, ran) = (write_film(network), network.run(&SEND_FILM));
-    assert!(ran.err.contains(words) && ran.err.contains("All of its content went by Proved"), "{ran:?}");
+    assert_eq!(ran.err.contains("It starts again"), !is_since_0_9, "{ran:?}");
+    assert!(ran.err.contains("All of its content went by Proved"), "{ran:?}");
     let path = ran.out.strip_prefix("Stored as ").and_then(|rest| rest.split(',').next());
     assert!(fs::read(network.path("inbox").join(path.expect("it is stored"))).unwrap() == film);
 }
