@@ -25,7 +25,7 @@ pub fn store(network: &Network) {
     network.say(&format!("desk remove --home dora {removed}"));
     network.say(&format!("desk without-name --home dora dora/items/{kept}"));
     network.say("desk hand-over --home dora --story tray");
-    network.say("outbox --home di");
+    network.run(&["outbox", "--home", "di"]).fails(1, "only by waiving");
     fs::write(network.path("kept.txt"), kept).unwrap();
     pack_a_bundle(network);
 }
