@@ -66,3 +66,23 @@ So the format stays, and an invitation names fewer hosts: 12 volunteers' address
 `join` then asks a bureau for the rest, under a snapshot's signature, so her home has as many as before, and fresher ones.
 
 The cost: if a twentieth of the volunteers leave each hour, all 12 are gone after a day in one case of 63, where 24 were in one of 4,000. That is 14 hours of an invitation's life. `--via-landmark` still gets her in.
+
+## The release's builds
+
+With fat link-time optimisation, the README's first command took 12 minutes or more on 32 cores, since the last step runs on one. [No gain stood out](fetching-ahead.md#other-ways-to-the-same-cores) on the whole network.
+A relay alone had gained [6%, with ranges that overlap](relay-cost.md#what-was-tried). So no profile has it now. From cold on 32 quiet cores, the command takes 158 s, of which the build is 141.
+
+`tools/release` then built all eight programs and pages, optimised, in 39 minutes and 302 CPU-minutes at idle priority. A clean-up of the disk, beside the script, broke that run at the package.
+A second run left out four of the archives, and ended. The two archives that both runs made had the same sizes.
+
+| Product | Size | Tried |
+|---|---|---|
+| Windows | 36 MB | The whole job under Wine, in 36 s |
+| macOS, each | 18 and 19 MB | Linked |
+| Linux for reporters, x86-64 | 19 MB | Linked |
+| Linux for reporters, arm64 | 18 MB | The whole job under qemu |
+| Static Linux, with the nodes | 39 MB | The tutorial |
+| The Debian package | 26 MB | `dpkg -i`, and the tutorial as the user `alibi` with no toolchain on the path |
+| `verify.html` | 4.6 MB | Its test in Chromium |
+
+Stripping the Windows program would take it from 106 MB to 72 before zipping. It keeps its symbols, for backtraces.
