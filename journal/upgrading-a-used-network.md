@@ -43,4 +43,4 @@ This showed while writing the check of what 0.9.0 stores, which now guards it.
 `tools/upgrade store` knew only the formats of 0.8.0. It now also stores an archive, the ledger, a spare, a hand-over, a desk's marks and words, a reporter's record, waived items, a certificate without a name and a packed bundle.
 The file grew from 0.4 MB to 1.5. The packed bundle comes from a second network, since its thousand receipts would add 1 MB to the first.
 
-A first version expected the half-sent file to resume. With the date 400 days on, the inbox has dropped it, so that test would have failed some weeks after the release. It passes at 2 and at 400 days on.
+A first version expected the half-sent file to resume. With the date 400 days on, it starts again, so that test would have failed some time after the release. It passes at 2 and at 400 days on.
