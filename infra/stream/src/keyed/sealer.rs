@@ -42,6 +42,11 @@ impl Sealer {
         if bytes > 0 || are_keys_due { size.min(room) } else { 0 }
     }
 
+    /// Whether the next frame repeats the bytes of an Unproved piece. New bytes cannot make that one any longer.
+    pub fn repeats(&self) -> bool {
+        !self.unproved.is_empty()
+    }
+
     /// Makes the next frame, which must travel alone in one round trip. It has a ticket unless it holds only keys.
     pub fn seal(&mut self, unsent: &mut Vec<u8>, room: usize) -> (Vec<u8>, Option<Ticket>) {
         let (preamble, again) = (std::mem::take(&mut self.preamble), self.unproved.pop_first());

@@ -44,7 +44,8 @@ impl State {
         if self.next_number - self.floor() >= MAX_EXCHANGES {
             return None;
         }
-        let eager = self.in_flight.len() < EAGER_EXCHANGES || self.waiting(piece) >= piece || self.up_ended;
+        let is_whole = self.waiting(piece) >= piece || self.sealer.as_ref().is_some_and(Sealer::repeats);
+        let eager = self.in_flight.len() < EAGER_EXCHANGES || is_whole || self.up_ended;
         let up = if eager { self.sendable(piece) } else { 0 };
         let down = self.unasked(piece);
         let end_untold = self.has_said_all() && !self.last_sent;
@@ -144,6 +145,18 @@ mod tests {
         assert_eq!(state.wanted(1000), None);
         state.sealer.as_mut().unwrap().judge(state.ticket.take().unwrap(), true);
         assert_eq!(state.start_exchange(Token::default(), 1000, 1000).room, 1000);
+    }
+
+    #[test]
+    fn a_repeat_that_is_shorter_than_a_piece_holds_up_nothing() {
+        let mut state = State { sealer: Some(Sealer::default()), unsent: vec![0; 30_000], ..State::default() };
+        for _ in 0..2 * EAGER_EXCHANGES {
+            state.start_exchange(Token::default(), 1000, 0);
+        }
+        state.sealer.as_mut().unwrap().judge(state.ticket.take().unwrap(), false);
+        assert!(state.wanted(1500).is_some_and(|bytes| bytes < 1500));
+        state.start_exchange(Token::default(), 1500, 0);
+        assert_eq!(state.wanted(1500), Some(1500));
     }
 
     #[test]
