@@ -19,12 +19,16 @@ use crate::turn::Turn;
 const MESSAGE_BURST: f64 = 12.0;
 /// A policer shows only in what it drops. So the window starts at this, and grows only by what has come through.
 const FIRST_WINDOW_CELLS: u32 = 16;
+/// It drops a whole window once its bucket is empty. So an upload's grows half as fast, from twice as much.
+const PIECES_CAUTION: u32 = 2;
 /// Pieces take a second circuit from this share of what the first one's relays allow, and leave it below that.
 const SECOND_SHARES: [f64; 2] = [0.99, 0.8];
 /// She spares her circuits once only so many are left, if her round trips have at least so many cells.
 const SPARING: (usize, u32) = (4, 8);
 /// What a rest leaves of the rate on a link that her questions crowd, and of her count of pieces.
 const AFTER_REST: (f64, f64) = (0.6, 0.8);
+/// The answers for which the first such rest keeps the rate from rising. Each further one doubles that.
+const FIRST_RESTRAINT: u32 = 8;
 /// The share of so many round trips that jitter may spoil, above so many cells a second. Below that it spoils no fewer.
 const LATE: (f64, f64, f64) = (0.05, 64.0, 250.0);
 const PIECES_REMEMBERED: f64 = 1_000.0;
@@ -38,9 +42,10 @@ pub struct Pace {
     /// When her short messages would all have left at their mean rate.
     messages_due_s: f64,
     answered_cells: u32,
-    /// Her recent pieces that were in time, and that were not, and whether those have slowed her.
+    /// Her recent pieces that were in time, and that were not.
     pieces: [f64; 2],
-    was_crowded: bool,
+    /// For how many answers those last kept the rate from rising, and how many of them are still to come.
+    restraint: (u32, u32),
     /// Of her recent round trips, by jitter.
     late_share: f64,
     /// Whether bulk has ever waited for its turn.
@@ -192,7 +197,9 @@ impl Pace {
         // stops the cues, and so pieces can have room for those that wait to be resent.
         let flight_s = if has_pieces && is_echoed { 2.0 } else { 1.25 } * rtt_s + self.path.room_s();
         let window_cells = (rate * flight_s) as u32 + 3 * piece_cells;
-        let window_cells = window_cells.min(self.answered_cells.saturating_add(FIRST_WINDOW_CELLS));
+        let caution = if has_pieces { PIECES_CAUTION } else { 1 };
+        let window_cells =
+            window_cells.min((self.answered_cells / caution).saturating_add(caution * FIRST_WINDOW_CELLS));
         // Four round trips in one stall stop a circuit for good, so her last circuits carry one at a time.
         let is_sparing = self.is_short_of_circuits && self.has_stalled && piece_cells >= SPARING.1;
         let window_cells = if is_sparing && !has_pieces { 1 } else { window_cells };
@@ -223,7 +230,8 @@ impl Pace {
         }
         self.late_share += (f64::from(spare_us < 0 && !is_stall) - self.late_share) / LATE.1;
         // The rate then rises no more.
-        ticket.was_held &= !(ticket.is_bulk && self.uses_up_circuits() || self.was_crowded && self.is_crowded());
+        ticket.was_held &= !(ticket.is_bulk && self.uses_up_circuits() || self.restraint.1 > 0 && self.is_crowded());
+        self.restraint.1 = self.restraint.1.saturating_sub(1);
         self.rate.answered(&ticket, &passage, &self.path, &mut self.pacer, seconds(now));
     }
 
@@ -249,7 +257,7 @@ impl Pace {
     }
 
     /// Whether over a fifth of her pieces are spoiled on a link so slow that a question takes most of the slack. Those
-    /// meet her cells by chance, so no queue stands.
+    /// meet her cells by chance, so no queue stands. A fast link with much jitter looks the same until her rate has risen.
     fn is_crowded(&self) -> bool {
         let [in_time, spoiled] = self.pieces;
         self.path.is_echoed && self.rate.cells_per_s * self.path.first_slack_s < 1.5 && 4.0 * spoiled > in_time + 4.0
@@ -257,9 +265,14 @@ impl Pace {
 
     /// Takes word that her pieces have rested a circuit.
     pub fn rested(&mut self) {
+        // The search may have met a policer, which would drop the standby's window too.
+        if self.rate.search.is_on() {
+            self.answered_cells = 0;
+        }
         if self.is_crowded() {
             self.rate.slow_down(AFTER_REST.0, &self.path, &self.pacer);
-            self.was_crowded = true;
+            let answers = self.restraint.0.saturating_mul(2).max(FIRST_RESTRAINT);
+            self.restraint = (answers, answers);
         }
         self.pieces = self.pieces.map(|count| count * AFTER_REST.1);
     }
@@ -274,4 +287,50 @@ impl Pace {
 
 fn seconds(at: Stamp) -> f64 {
     at.raw_ns as f64 / 1e9
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_onion::LinkId;
+
+    use super::*;
+
+    /// Answers so many pieces of two cells, on a fast link that makes one in three late at any rate.
+    fn answer(pace: &mut Pace, pieces: u64) {
+        for _ in 0..pieces {
+            let (rate, spacing) = (pace.rate.cells_per_s, pace.spacing(true));
+            let ticket = pace.pacer.take(2, &spacing, 0.0);
+            let (left_us, mut passage) = ((ticket.at_s * 1e6) as u64, Passage::default());
+            for (way, cells) in passage.ways.iter_mut().zip([2, 1]) {
+                (way.arrived, way.left_us, way.least_us) = (cells, left_us, 35_000);
+                way.came_us = left_us + 35_000 + u64::from(cells - 1) * (spacing.within(2) * 1e6) as u64;
+            }
+            let spare_us = if ticket.place.is_multiple_of(3) { -1_000 } else { 5_000 };
+            let ticket = Ticket { link: pace.path.link, rate, was_held: true, is_bulk: true, ..ticket };
+            pace.answered(ticket, passage, spare_us, Stamp::default() + Duration::from_micros(left_us + 130_000));
+        }
+    }
+
+    #[test]
+    fn a_jittery_link_that_an_early_rest_made_look_slow_is_soon_filled() {
+        let mut pace = Pace::default();
+        pace.size.are_pieces = true;
+        pace.follow(Path {
+            link: Some(LinkId(1)),
+            least_rtt_s: 0.07,
+            rtt_s: 0.13,
+            nearest_s: 0.035,
+            slack_s: 0.018,
+            first_slack_s: 0.018,
+            jitter_s: 0.004,
+            cells_per_s: 10_000,
+            is_echoed: true,
+            ..Path::default()
+        });
+        (0..4).for_each(|_| pace.count_piece(true));
+        pace.rested();
+        assert!(pace.rate.cells_per_s < SLOW_LINK);
+        answer(&mut pace, 60);
+        assert!(pace.rate.cells_per_s > 3.0 * SLOW_LINK, "{}", pace.rate.cells_per_s);
+    }
 }

@@ -686,3 +686,29 @@ fn known_issue_under_echo_a_slow_link_with_little_slack_spoils_under_a_tenth_of_
     let (_, unproved) = upload_for(60, Case { timing: Timing::Echo, slack_ms: 20.0, ..link(0.5) });
     assert!(unproved < 0.1, "a known issue: {unproved}");
 }
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_mobile_link_with_five_jitters_to_spare_spoils_under_a_sixth_of_a_file() {
+    let mobile = Case { timing: Timing::Echo, loss: 0.01, jitter_ms: 4.0, keeps_order: true, ..link(15.0) };
+    let (_, unproved) = upload_for(15, Case { slack_ms: 20.0, ..mobile }.within(|it| it.stalls_per_s = 0.5));
+    assert!(unproved < 1.0 / 6.0, "a known issue: {unproved}");
+}
+
+#[test]
+fn a_policer_with_a_deep_bucket_spoils_under_a_tenth_of_a_photo() {
+    for (timing, seed) in TIMINGS.into_iter().flat_map(|timing| (0..2).map(move |seed| (timing, seed))) {
+        let case = Case { timing, seed, slack_ms: 25.0, are_pieces: true, ..link(300.0) };
+        let (mut bulk, mut sent, mut unproved) = (Bulk::by_landmarks_with(case), 0, 0);
+        let mut policer = Some(Bottleneck::new(case.within(|it| it.policer_mbit = Some(2.0)).limits, 1));
+        while sent - unproved < 4_000_000 {
+            let outcome = bulk.run(Duration::from_millis(5));
+            (sent, unproved) = (sent + outcome.sent_bytes, unproved + outcome.unproved_bytes);
+            // As much again is on its way by then.
+            if sent > 200_000 && policer.is_some() {
+                bulk.sim.bottleneck = policer.take();
+            }
+        }
+        assert!(unproved < 400_000, "{timing:?}, seed {seed}: {unproved}");
+    }
+}
