@@ -19,8 +19,9 @@ use crate::turn::Turn;
 const MESSAGE_BURST: f64 = 12.0;
 /// A policer shows only in what it drops. So the window starts at this, and grows only by what has come through.
 const FIRST_WINDOW_CELLS: u32 = 16;
-/// It drops a whole window once its bucket is empty. So an upload's grows half as fast, from twice as much.
-const PIECES_CAUTION: u32 = 2;
+/// It drops a whole window once its bucket is empty. So an upload's has at most so many cells, and this share of what came through.
+/// Much fewer would lose too little to measure it by.
+const PIECES_WINDOW: (f64, f64) = (64.0, 0.4);
 /// Pieces take a second circuit from this share of what the first one's relays allow, and leave it below that.
 const SECOND_SHARES: [f64; 2] = [0.99, 0.8];
 /// She spares her circuits once only so many are left, if her round trips have at least so many cells.
@@ -197,9 +198,9 @@ impl Pace {
         // stops the cues, and so pieces can have room for those that wait to be resent.
         let flight_s = if has_pieces && is_echoed { 2.0 } else { 1.25 } * rtt_s + self.path.room_s();
         let window_cells = (rate * flight_s) as u32 + 3 * piece_cells;
-        let caution = if has_pieces { PIECES_CAUTION } else { 1 };
-        let window_cells =
-            window_cells.min((self.answered_cells / caution).saturating_add(caution * FIRST_WINDOW_CELLS));
+        let window_cells = window_cells.min(self.answered_cells.saturating_add(FIRST_WINDOW_CELLS));
+        let for_pieces = (PIECES_WINDOW.0 + PIECES_WINDOW.1 * f64::from(self.answered_cells)) as u32;
+        let window_cells = if has_pieces { window_cells.min(for_pieces) } else { window_cells };
         // Four round trips in one stall stop a circuit for good, so her last circuits carry one at a time.
         let is_sparing = self.is_short_of_circuits && self.has_stalled && piece_cells >= SPARING.1;
         let window_cells = if is_sparing && !has_pieces { 1 } else { window_cells };

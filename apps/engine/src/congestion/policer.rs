@@ -1,6 +1,7 @@
 //! Telling a link that drops what is too fast, and queues nothing, from one that loses cells at random.
 
 use std::collections::VecDeque;
+use std::mem::replace;
 
 use super::pacer::Ticket;
 
@@ -89,7 +90,8 @@ impl Policer {
         (span.end - span.start >= least_s).then_some(())?;
         let through: u32 = self.arrived.iter().filter(|(at_s, _)| span.contains(at_s)).map(|(_, cells)| cells).sum();
         let least = self.known.map_or(0.0, |known| if is_news { LEAST_KEPT * known.rate } else { known.least });
-        let rate = least.max(SHARE * f64::from(through) / (span.end - span.start));
+        let rate = (f64::from(through) / (span.end - span.start)).max(self.fastest_start(&spell, least_s));
+        let rate = least.max(SHARE * rate);
         let new = Known { rate, least, since_s, lost_s, met_s: now_s, place, doubling_s: DOUBLING_S[0] };
         self.known = Some(match self.known {
             None => new,
@@ -98,6 +100,16 @@ impl Policer {
             Some(known) => Known { doubling_s: DOUBLING_S[1].min(4.0 * known.doubling_s), ..new },
         });
         Some((rate, is_news))
+    }
+
+    /// The most cells a second that arrived from a spell's first loss on, over at least so long. Later on, her resends take
+    /// the policer's rate unseen, and its bucket overflows while she waits.
+    fn fastest_start(&self, Spell { first, last, .. }: &Spell, least_s: f64) -> f64 {
+        let mut within =
+            Vec::from_iter(self.arrived.iter().filter(|(at_s, _)| first.at_s < *at_s && *at_s <= last.at_s));
+        within.sort_by(|one, other| one.0.total_cmp(&other.0));
+        let before = within.iter().scan(0, |sum, (at_s, cells)| Some((at_s - first.at_s, replace(sum, *sum + cells))));
+        before.filter(|(span_s, _)| *span_s >= least_s).map(|(span_s, sum)| f64::from(sum) / span_s).fold(0.0, f64::max)
     }
 
     pub fn is_known(&self, now_s: f64) -> bool {

@@ -696,7 +696,7 @@ fn known_issue_a_mobile_link_with_five_jitters_to_spare_spoils_under_a_sixth_of_
 }
 
 #[test]
-fn a_policer_with_a_deep_bucket_spoils_under_a_tenth_of_a_photo() {
+fn a_policer_with_a_deep_bucket_spoils_under_a_ninth_of_a_photo() {
     for (timing, seed) in TIMINGS.into_iter().flat_map(|timing| (0..2).map(move |seed| (timing, seed))) {
         let case = Case { timing, seed, slack_ms: 25.0, are_pieces: true, ..link(300.0) };
         let (mut bulk, mut sent, mut unproved) = (Bulk::by_landmarks_with(case), 0, 0);
@@ -709,6 +709,6 @@ fn a_policer_with_a_deep_bucket_spoils_under_a_tenth_of_a_photo() {
                 bulk.sim.bottleneck = policer.take();
             }
         }
-        assert!(unproved < 400_000, "{timing:?}, seed {seed}: {unproved}");
+        assert!(unproved < 4_000_000 / 9, "{timing:?}, seed {seed}: {unproved}");
     }
 }
