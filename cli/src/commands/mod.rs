@@ -30,3 +30,14 @@ pub mod service;
 pub mod serving;
 mod strays;
 mod tray;
+
+/// Lets this process open as many files as the system allows it to ask for. macOS starts it with 256.
+#[cfg(unix)]
+fn raise_file_limit() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    /// macOS names no maximum, and may refuse more than this.
+    const OPEN_MAX: u64 = 10_240;
+    let limit = getrlimit(Resource::Nofile);
+    let current = limit.maximum.or(limit.current.map(|current| current.max(OPEN_MAX)));
+    setrlimit(Resource::Nofile, Rlimit { current, ..limit }).ok();
+}

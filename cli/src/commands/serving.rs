@@ -3,8 +3,6 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-
 use super::receipts::{block_on, retention};
 use super::service::own_home;
 use super::{inbox, lab, nodes, operator, planner, relay};
@@ -45,8 +43,7 @@ impl Command {
 
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     if matches!(command, Command::Nodes(_) | Command::Inbox(_)) {
-        let limit = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).ok();
+        super::raise_file_limit();
     }
     match command {
         Command::Retention(order) => block_on(order.run()).map(|()| ExitCode::SUCCESS),

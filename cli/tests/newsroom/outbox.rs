@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::fs::{self, File};
+use std::process::Command;
 use std::time::Duration;
 
 use alibi_base::Home;
@@ -13,8 +14,8 @@ use alibi_parcel::Parcel;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::common::eventually;
 use crate::common::gate::Gate;
+use crate::common::{Ran, eventually};
 use crate::losses::damage;
 use crate::{Newsroom, STORY, files_under, ids, noise};
 
@@ -260,4 +261,19 @@ fn notes_that_are_posted_behind_a_film_pass_it_and_each_item_is_stored_once() {
     let mut items = [[host.notes.take(), vec![film]].concat(), host.told.borrow().0.clone(), room.fetch_all("edna")];
     items.iter_mut().for_each(|ids| ids.sort());
     assert!(items.iter().all(|ids| *ids == items[0]), "{items:?}");
+}
+
+#[test]
+fn an_outbox_goes_although_its_shell_allows_few_open_files() {
+    let room = Newsroom::start();
+    let note = room.seal("--message news");
+    eventually("it is stored", || {
+        let command = room.network.command(&["outbox", "--home", "ana"]);
+        let mut shell = Command::new("sh");
+        shell.args(["-c", r#"ulimit -Sn 14 && exec "$@""#, "sh"]).arg(command.get_program()).args(command.get_args());
+        shell.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?)))).current_dir(room.path(""));
+        let ran = Ran::from(shell.output().unwrap());
+        if ran.code == Some(0) { Ok(()) } else { Err(ran) }
+    });
+    assert_eq!(room.fetch_all("edna"), [note]);
 }

@@ -37,8 +37,8 @@ const STILL_AFTER: Duration = Duration::from_secs(5);
 const READ_BYTES_PER_S: u64 = 20_000_000;
 /// While so many stand still, no other starts on the same way.
 const STILL_ON_A_WAY: usize = 2;
-/// Each has two threads and a few files.
-const MOST_SESSIONS: usize = 80;
+/// Over half of them only wait for the log's word. Each has two threads and nine files, and a system may allow 1,024.
+const MOST_SESSIONS: usize = 100;
 
 struct Queued {
     item: Item,

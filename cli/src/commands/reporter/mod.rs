@@ -178,6 +178,9 @@ impl SessionArgs {
 }
 
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
+    // Each item that an outbox sends at once has a client of its own.
+    #[cfg(unix)]
+    super::raise_file_limit();
     match command {
         Command::App(asked) => app::run(&asked),
         Command::Lock(asked) => lock::run(&asked),

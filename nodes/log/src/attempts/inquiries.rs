@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use super::{Census, Trace, Vouch};
 
 /// So many of her files get their verdicts side by side, which is all that an outbox sends at once. They share one check.
-const MOST_QUESTIONS: usize = 80;
+const MOST_QUESTIONS: usize = 100;
 /// A bureau that is down holds up the log's answer for 5 s.
 const WORD_PATIENCE: Duration = Duration::from_secs(8);
 
@@ -77,7 +77,7 @@ mod tests {
         let place = admit(one, 0);
         assert!(place.is_some() && admit(one, 0).is_none() && admit(other, 0).is_some());
         drop(place);
-        let places = Vec::from_iter((0..100).filter_map(|item| admit(one, item)));
+        let places = Vec::from_iter((0..120).filter_map(|item| admit(one, item)));
         assert!(places.len() == MOST_QUESTIONS && admit(other, 0).is_some());
     }
 }
