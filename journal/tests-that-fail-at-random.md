@@ -121,3 +121,12 @@ An anchor that registers a new run leaves the snapshot until its first dispatch 
 A test that posts from a machine 400 days ahead hung on a starved host. The endpoint and the inbox were idle, and the client only probed.
 The preloaded clock moved the wall clock, but not the kernel's stamps on packets. So each packet seemed to have waited since the process began, which no real machine does. The library now also turns those stamps off.
 Side by side among 16 busy loops on four cores, 3 of 11 runs hung before, and none of 45 after. Which of the client's timers those false arrivals misled was not traced.
+
+## A control that named its seed, and a wipe under a writer
+
+The test of diversions excuses a reporter who sent nothing during one. Its control asked that one reporter of one seed not be excused. After a change of the random draws she had truly lost her circuit before the diversion began.
+The control now takes every reporter of five worlds who both sent and was refused in it, and asks for at least five.
+
+A witnesses' test deleted the folder of a witness that was closed and still writing, and once met "Directory not empty". It now renames the folder.
+
+Eleven tests of restores failed together while several gigabytes were being deleted on the same disk. Each met a deadline that had elapsed. [Induced stalls](promise-check.md) show the same, with nothing lost.

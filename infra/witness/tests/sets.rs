@@ -106,7 +106,9 @@ impl Rig {
 
     async fn wipe(&mut self, host: usize) {
         self.servers[host] = None;
-        fs::remove_dir_all(self.home(host).data()).and_then(|()| create(&self.home(host))).unwrap();
+        // The closed witness may still be writing, so its folder is moved away whole.
+        let aside = TempDir::new_in(self.folder.path()).unwrap().keep();
+        fs::rename(self.home(host).data(), aside).and_then(|()| create(&self.home(host))).unwrap();
         self.start(host).await;
     }
 

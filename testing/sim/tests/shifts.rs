@@ -282,16 +282,26 @@ fn a_small_diversion_on_a_mobile_link_reaches_the_log_as_does_one_that_meets_a_s
     }
 }
 
-/// Whether she was refused during the diversion, and none of her round trips was under way in it or took its way.
-fn sent_nothing(world: &World, client: usize) -> bool {
+/// Each client's lines of the history.
+fn trips_by_client(world: &World) -> Vec<Vec<Value>> {
     let folder = tempfile::tempdir().unwrap();
     alibi_sim::simulate(world, Some((folder.path(), 1.0))).unwrap();
     let history = std::fs::read_to_string(folder.path().join("history.jsonl")).unwrap();
-    let trips = history.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
-    let hers = Vec::from_iter(trips.filter(|trip| trip["client"] == *world.clients[client].name));
-    let time_s = |trip: &Value, field: &str| trip[field].as_f64().map(|us| us / 1e6);
-    let was_refused =
-        |trip: &Value| trip["outcome"] == "refused" && DIVERTED_S.contains(&time_s(trip, "offered_us").unwrap());
+    let trips = Vec::from_iter(history.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
+    let hers = |name: &str| trips.iter().filter(|trip| trip["client"] == name).cloned().collect();
+    world.clients.iter().map(|client| hers(&client.name)).collect()
+}
+
+fn time_s(trip: &Value, field: &str) -> Option<f64> {
+    trip[field].as_f64().map(|us| us / 1e6)
+}
+
+fn was_refused(trip: &Value) -> bool {
+    trip["outcome"] == "refused" && DIVERTED_S.contains(&time_s(trip, "offered_us").unwrap())
+}
+
+/// Whether she was refused during the diversion, and none of her round trips was under way in it or took its way.
+fn sent_nothing(hers: &[Value]) -> bool {
     let was_under_way = |trip: &Value| {
         time_s(trip, "sent_us").is_some_and(|sent_s| sent_s < DIVERTED_S.end)
             && time_s(trip, "replied_us").is_none_or(|replied_s| replied_s >= DIVERTED_S.start)
@@ -307,7 +317,8 @@ fn sent_nothing(world: &World, client: usize) -> bool {
 fn assert_every_diversion_of_payload_on_a_mobile_link_alerts(seeds: Range<u64>) {
     for seed in seeds {
         for (client, took_s) in divert(seed, mobile(), true).into_iter().enumerate() {
-            let is_right = took_s.is_finite() || sent_nothing(&diverted(seed, mobile(), true), client);
+            let is_right =
+                took_s.is_finite() || sent_nothing(&trips_by_client(&diverted(seed, mobile(), true))[client]);
             assert!(is_right, "seed {seed}: reporter {client} raises no alert");
         }
     }
@@ -331,7 +342,10 @@ fn so_does_every_one_in_a_third_hundred() {
 
 #[test]
 fn a_reporter_whose_payload_was_diverted_is_not_taken_for_one_who_sent_nothing() {
-    assert!(!sent_nothing(&diverted(1_101, mobile(), true), 4));
+    let left_in_it = |trip: &Value| time_s(trip, "sent_us").is_some_and(|sent_s| DIVERTED_S.contains(&sent_s));
+    let clients = (1_100..1_105).flat_map(|seed| trips_by_client(&diverted(seed, mobile(), true)));
+    let hit = Vec::from_iter(clients.filter(|hers| hers.iter().any(left_in_it) && hers.iter().any(was_refused)));
+    assert!(hit.len() >= 5 && !hit.iter().any(|hers| sent_nothing(hers)), "{}", hit.len());
 }
 
 /// A stall has just stopped her circuit, and no new one passes its probes.
@@ -339,7 +353,10 @@ fn a_reporter_whose_payload_was_diverted_is_not_taken_for_one_who_sent_nothing()
 fn one_that_begins_while_she_has_no_circuit_raises_no_alert_since_none_of_her_payload_leaves() {
     let (world, took_s) = (diverted(1_019, mobile(), true), divert(1_019, mobile(), true));
     let unalerted = Vec::from_iter((0..took_s.len()).filter(|client| took_s[*client].is_infinite()));
-    assert!(unalerted.len() <= 1 && unalerted.iter().all(|client| sent_nothing(&world, *client)), "{took_s:?}");
+    assert!(
+        unalerted.len() <= 1 && unalerted.iter().all(|client| sent_nothing(&trips_by_client(&world)[*client])),
+        "{took_s:?}"
+    );
 }
 
 #[test]

@@ -402,7 +402,7 @@ fn with_half_of_her_plans_relays_dead_at_one_site_she_sends_again_within_two_sec
 
 #[test]
 fn a_detour_whose_time_wavers_by_a_millisecond_is_not_sat_out_like_a_queue() {
-    let mut held = Duration::ZERO;
+    let (mut held, mut unsent) = (Duration::ZERO, 0);
     // Now and then one is sat out for seconds, so the mean needs many. An offer that never left counts as held for all 10 s.
     for seed in 440..640 {
         let mut sim = slowed(seed, 30..=31);
@@ -411,8 +411,9 @@ fn a_detour_whose_time_wavers_by_a_millisecond_is_not_sat_out_like_a_queue() {
         let (offered, tag) = (sim.now, sim.offer());
         sim.run_s(10);
         held += sim.history()[&tag].sent.map_or(sim.now, |sent| sent.at).at_most_since(offered) / 200;
+        unsent += u32::from(sim.history()[&tag].sent.is_none());
     }
-    assert!(held < Duration::from_secs(2), "{held:?} on average");
+    assert!(held < Duration::from_secs(2) && unsent <= 2, "{held:?} on average, and {unsent} never left");
 }
 
 #[test]
