@@ -180,6 +180,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [One budget](one-budget.md)
 - [The survey's budget](the-surveys-budget.md)
 - [The endpoint sees the crowd](the-endpoint-sees-the-crowd.md)
+- [After the crowd](after-the-crowd.md)
 
 ## Speed and scale
 
@@ -206,6 +207,8 @@ An entry describes the code as it was then, and later entries replace some earli
 - [What the cooperative spends on a round trip](a-cheaper-cooperative.md)
 - [Fetching ahead makes neither a relay nor the Earth cheaper](fetching-ahead.md)
 - [What a client's round trip costs](the-clients-cost.md)
+- [The aims of 0.9.0](aims-of-0.9.0.md)
+- [Three questions at scale, before 0.9.0](three-questions-at-scale.md)
 
 ## Running a network
 
@@ -217,6 +220,9 @@ An entry describes the code as it was then, and later entries replace some earli
 - [One checksummed file format, and where migrations live](file-format.md)
 - [Replacing the operator's key](the-operators-key.md)
 - [Relays at home](relays-at-home.md)
+- [Details below the manual](details-below-the-manual.md)
+- [The manual, by reader](the-manual-by-reader.md)
+- [Upgrading a used network from 0.8.0](upgrading-a-used-network.md)
 
 ## The lab
 
