@@ -35,6 +35,15 @@ impl Network {
         self.run(&Vec::from_iter(line.split(' '))).ok()
     }
 
+    /// Repeats a command until it exits 0.
+    #[track_caller]
+    fn succeed(&self, line: &str) -> String {
+        eventually(line, || match self.run(&Vec::from_iter(line.split(' '))) {
+            ran if ran.code == Some(0) => Ok(ran.out),
+            other => Err(other),
+        })
+    }
+
     /// Gives the log an archive, or tells it where its stores were unpacked.
     fn give_stores(&self, disk_gb: &str) {
         let stores = ["a", "b"].map(|store| self.path(store));

@@ -297,13 +297,7 @@ fn items_and_replies_arrive(network: &Network) {
 
 /// The backup is then restored by a key that it does not know.
 fn a_new_spare_hands_them_over_after_a_change_of_keys(network: &Network, is_since_0_9: bool) {
-    let run = |line: &str| {
-        let words = Vec::from_iter(line.split(' '));
-        eventually(line, || match network.run(&words) {
-            ran if ran.code == Some(0) => Ok(ran.out),
-            other => Err(other),
-        })
-    };
+    let run = |line: &str| network.succeed(line);
     let kept = || run("outbox --home cy").matches("only one key").count();
     // Earlier releases dropped the item that she had fetched, and gave her no spare.
     assert_eq!(kept(), 2 + usize::from(is_since_0_9));

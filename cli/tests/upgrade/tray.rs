@@ -15,8 +15,11 @@ pub fn store(network: &Network) {
     let post = |message| network.say(&format!("post --home di --story tray -m {message}")).trim().to_owned();
     let [kept, removed] = ["kept", "removed"].map(post);
     fs::write(network.path("near.json"), NEAR).unwrap();
-    let waived = format!("post --home di --story tray --never {FAR} --never-area near.json --anyway -m waived");
-    network.run(&Vec::from_iter(waived.split(' '))).fails(1, "waiving");
+    // Only one key opens the second story's, so that stays in her outbox.
+    for story in ["tray", "lone"] {
+        let post = format!("post --home di --story {story} --never {FAR} --never-area near.json --anyway -m waived");
+        network.run(&Vec::from_iter(post.split(' '))).fails(1, "waiving");
+    }
     network.say("desk fetch --home dora");
     network.say("admin add-editor eve --story tray --out eve");
     network.say(&format!("desk reply --home dora {kept} noted"));
@@ -50,15 +53,14 @@ pub fn opens(network: &Network) {
     let verify = |file: &str| network.say(&format!("verify {file} --network edna/network.toml"));
     assert!(network.say("verify packed.bundle --network packed.toml").contains("The bundle is whole"));
     assert!(verify(&format!("dora/items/{kept}/certificate-without-name.json")).contains("not named"));
+    let outbox = network.say("outbox --home di --list");
+    assert!(outbox.contains("\"lone\"") && outbox.contains("WAIVED"), "{outbox}");
     let record = network.say("sent --home di --out record");
     assert!(["kept", "removed", "waived"].iter().all(|it| record.contains(&format!("| {it}\n"))), "{record}");
     assert!(verify(&format!("record/{kept}/certificate.json")).contains("The certificate holds"));
 
     let fetch = |editor: &str| {
-        eventually("a fetch", || match network.run(&["desk", "fetch", "--home", editor]) {
-            ran if ran.code == Some(0) => Ok(()),
-            other => Err(other),
-        });
+        network.succeed(&format!("desk fetch --home {editor}"));
         network.run(&["desk", "list", "--home", editor])
     };
     let (doras, eves) = (fetch("dora"), fetch("eve"));
@@ -69,5 +71,5 @@ pub fn opens(network: &Network) {
         let ran = network.run(&["replies", "--home", "di"]);
         (ran.out.contains("| noted\n") && ran.out.contains("| letter\n")).then_some(()).ok_or(ran)
     });
-    assert!(network.say("desk hand-over --home doras-spare --story tray").ends_with(": 3\n"));
+    assert!(network.succeed("desk hand-over --home doras-spare --story tray").ends_with(": 3\n"));
 }
