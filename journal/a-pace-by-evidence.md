@@ -64,5 +64,7 @@ Before is four seeds, and after is a mean of four or eight, from builds along th
 
 ## What is left
 
+[Later work](the-last-of-the-field.md) traced real uploads, and changed the first window.
+
 The code is not shorter: about 1,100 lines, from 890. It has fewer rules that act on each other, but a policer and a slow link under `echo` each kept their own.
 A connection over 4G still stops a circuit for about every 200 kB, by P6, so its speed only decides how soon a small network runs out.
