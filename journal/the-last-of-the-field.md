@@ -16,6 +16,7 @@ It now leaves at once. The engine's tests keep their own window full, and so nev
 | 30 MB | Before | After |
 |---|---|---|
 | Wi-Fi that loses 0.5%, at a load near 30 | 10.1 to 11.5 s, on other days | 8.4, 8.7 and 9.0 s |
+| The same, on a busier machine | 12.3 and 18.0 s | 9.0 to 11.9 s |
 | 4G, with the changes below too | 78 to 85 s | 67 s |
 
 ## A policer dropped a whole window
@@ -57,7 +58,7 @@ That is as many as fit 1,024 open files: the peak was 754 before, and is 947.
 
 With 256 files, which is what macOS gives a program, the outbox stored 44 of 200 items, and blamed the disk. A reporter's commands now raise their limit, and it stores all. That was tried on Linux only.
 
-200 items took 19.4 and 21.8 s before, and take 18.6 and 19.8 s, which is within this machine's noise. The first 21 take 6 s, as the room grows, and the last waits 4 s.
+200 items took 19.4 and 21.8 s before, and take 18.6, 18.9 and 19.8 s, which is within this machine's noise. The first 21 take 6 s, as the room grows, and the last waits 4 s.
 More needs a quicker word from the log: a question waits for the check under way, and then for its own.
 
 ## What stays
