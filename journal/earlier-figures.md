@@ -443,3 +443,127 @@ The other rows are one run each of that build, with seed 9313 and no run of 0.8.
 
 On that calm day a Proved round trip took **615 µs** of the product's CPU, against an aim of 350, and 12.8 packets. The cooperative's nodes took 2.7 cores for each 10,000 a second.
 [The journal](where-the-time-goes.md) says where the time goes.
+
+## The peak hour, once endpoints advised
+
+**A cold start has 90% of its steady rate within 20 s. A burst, or twice the load, still costs much of the rate for its first seconds.**
+
+```sh
+bench/peak.py cold --seed 9437 --relays tor-relays.csv --pings DIR --duration-s 45
+bench/peak.py ROW --seed 9437 --relays tor-relays.csv
+```
+
+Each offers about 33,300 round trips a second in [a `peak` world](../docs/internals/worlds.md#built-in-worlds), with Tor's sites and bandwidths. The figures are of offers that were Proved and saved within 4 s.
+For 0.8.0 (`20c77ad1`), add `--alibi OLD --written-by NEW`. It lacks that count, so the script estimates it for both from 3% of the clients.
+All runs are of an early build of 0.9.0, on 32 cores and without link-time optimisation, with a seed that nothing was tuned on. None broke a promise.
+
+In a cold start the clients start over 19 s, and the load begins at most 20 s later. `--at-once` leaves out both waits, and was not run. The two builds ran in turn, each in its own lab.
+That of 0.9.0 also reads each role's waits, and its judge knows [rests](../docs/internals/circuits.md#spoiled-pieces) and [waivers](../docs/reporters.md#sending-anyway), which these worlds do not have.
+
+| A cold start | Aim | 0.8.0 | Early 0.9.0 |
+|---|---|---|---|
+| In time a second | | 0; 2; 2 | 16,712; 17,501; 18,317 |
+| In the last 20 s | | 0; 5; 5 | 18,964; 19,145; 19,413 |
+| Seconds until 90% of that | 30 | | 20; 17; 13 |
+| Reply to saved in s at p99 | | 33; 35; 33 | 3.2; 3.2; 2.5 |
+
+The other rows are one run each, of 20 to 45 s, with no run of 0.8.0.
+
+| Row | Aim | In time a second | In the worst 5 s | Held at p99, in s | Reply to saved at p99, in s |
+|---|---|---|---|---|---|
+| `calm` | Saved within 2.1 s | 23,591 | 23,229 | **0.6** | **3.2** |
+| `burst` | 90% of the rate before | 24,520 before | **6,490** | 3.9 | 3.2 |
+| `double` | 46,000, and steady | 25,070 before; **28,549 to 34,257** after its first 5 s | **14,269** | 2.6 | 3.2 |
+
+On that calm day a Proved round trip took **711 µs** of the product's CPU, against an aim of 350, and **12.6** packets. The cooperative's nodes took 2.8 cores for each 10,000 a second.
+`site`, `echo` and `deaths` have only [earlier figures](#the-peak-hour-before-endpoints-advised). [The journal](where-the-time-goes.md) says where the time goes.
+
+## 0.8.0 against 0.7.0
+
+**On a nearly full machine, 0.8.0 proves a fifth less than 0.7.0 at the median, and 73% less in its worst run.** With room to spare, it proves as much. The cause is not known.
+
+0.7.0 (`9e5ee1d3`) and 0.8.0 (`c5a96d20`) ran in turn, three times each, in release builds without link-time optimisation. Each wrote its own world and ran in its own lab.
+One 32-core machine runs the relay processes, the other nodes, the clients and the simulated Earth. No run had a false proof, a lost receipt or another broken promise.
+
+At full size, `bench/world.py fenwater-uneven --seed 10644 --duration-s 10 --warmup-s 50` offers about 33,300 round trips a second.
+
+| | Aim | 0.7.0 | 0.8.0 |
+|---|---|---|---|
+| Proved and saved a second | About 24,000 | 26,089; 26,158; 26,390 | **7,058; 20,476; 21,368** |
+| Of offers, in % | | 78.5; 78.6; 79.3 | 21.2; 61.5; 64.3 |
+| Ceiling, in % | | 85.1; 85.2; 85.2 | 85.2; 84.8; 85.4 |
+| Of those sent, in % | | 99.1; 98.7; 98.9 | 68.5; 87.9; 91.6 |
+| Refused as `Busy`, in % | | 0.25; 0.20; 0.06 | 19.5; 5.4; 5.0 |
+| CPU for each Proved round trip, in µs | | 627; 651; 653 | 2,189; 843; 805 |
+| Reply overhead in ms at p99 | 20 | **90; 117; 100** | **7,438; 1,770; 1,450** |
+| Reply to saved in s at p99 | | 2.1; 2.1; 2.1 | 8.0; 3.9; 3.9 |
+
+With room, `bench/world.py fenwater-uneven --scale 0.4 --seed 10643 --duration-s 20 --warmup-s 50` offers about 13,300.
+
+| | Aim | 0.7.0 | 0.8.0 |
+|---|---|---|---|
+| Proved and saved a second | | 10,259; 10,294; 10,282 | 10,295; 10,288; 10,271 |
+| Of offers, in % | | 77.0; 77.3; 77.3 | 77.3; 77.3; 77.2 |
+| Of those sent, in % | | 99.5; 99.5; 99.4 | 99.4; 99.5; 99.5 |
+| CPU for each Proved round trip, in µs | | 822; 745; 818 | 802; 788; 775 |
+| Reply overhead in ms at p99 | 20 | **81; 76; 81** | **110; 95; 83** |
+
+[The journal](the-cost-of-the-mends.md#the-release) has more of these runs, and [0.7.0 against 0.6.0](#070-against-060), where it missed its aims for CPU and packets.
+
+## What later builds of 0.7.0 measured
+
+### The share that proves on measured pings
+
+`bench/world.py fenwater-unthrottled --pings DIR --seed N --duration-s 10 --warmup-s 50`, on real processes and 32 cores, with 64 landmarks. The landmarks' sites were chosen on the same pings.
+These figures are of `ab58a609`, an earlier build of 0.7.0. It ran in turn with 0.6.0, whose figures are in brackets, once for each column.
+Both were built without link-time optimisation. No run had a false proof or a lost receipt.
+
+| | Aim | To the named bureau, seed 9683 | Seed 9684 | With `--any-bureau`, seed 9683 |
+|---|---|---|---|---|
+| Offers Proved and saved, in % | 34 to the named, 60 to any | **32.5** (29.9) | **33.7** (30.8) | **57.9** (54.4) |
+| Ceiling, in % | | 36.6 | 36.7 | 64.4 |
+| Of those sent, in % | 98 | 98.1 (97.5) | 98.2 (97.7) | 98.4 (97.7) |
+| CPU a round trip, in µs | | 906 (1,206) | 869 (1,146) | 642 (875) |
+| Packets that are payload, in % | | 66 (43) | 67 (43) | 69 (39) |
+| Reply overhead in ms at p99, with no cell lost | 20 | **30** (259) | **32** (152) | **30** (1,045) |
+| With lost cells too | | 68 (377) | 57 (253) | 62 (1,417) |
+
+[The journal](stage-graph.md) has simulated runs with 128 landmarks.
+
+### A new command
+
+`bench/commands.py distances` times a [new](../docs/internals/circuits.md#a-new-command) `alibi send` from its start to its exit, 21 times. This is a release build of `8ae3249e`, an earlier build of 0.7.0, on 8 cores of a busy machine.
+The aim is three RTTs plus the time of the commits. Under `echo`, it is two first-stage RTTs more.
+
+| From | RTT, s | Median, s | Worst, s | Her first ever, s |
+|---|---|---|---|---|
+| Sydney | 0.262 | 0.86 | 1.11 | 1.55 |
+| Madrid | 0.029 | 0.16 | 0.18 | 0.28 |
+| Madrid, under `echo` | 0.016 | 0.15 | 0.16 | 0.24 |
+
+### Bulk on slow links
+
+`bench/links.py` sends a file and fetches one through the proxy, beside TCP with BBR over the same link, with 15 ms of slack and no loss.
+Each row is one run of a release build of `8ae3249e`, an earlier build of 0.7.0, under `own`, on four cores of a busy machine. The aim is 75% of TCP's goodput.
+
+| Mbit/s | RTT, ms | Buffer, ms | Up, of TCP | Unproved | Down, of TCP | Unproved |
+|---|---|---|---|---|---|---|
+| 1 | 90 | 200 | **74%** | 0.47% | 82% | 0% |
+| 6 | 150 | 120 | 87% | 0% | 87% | 0% |
+
+A still earlier build [missed the aims](#bulk-beside-tcp) on fast links, with 2% loss, and under `echo`. Its worst was a download under `echo`, at **45%**.
+
+### Up to ten times the load
+
+`bench/split.py --seed 7411 --warmup-s 50 --duration-s 30`, one run each, with a development build of `97c8dae5`, an earlier build of 0.7.0. Every promise held.
+
+| | Aim | Scale 1, on 13 hosts | The same, with 3 ms more transit | Scale 3, on 39 | Scale 10, on 130 |
+|---|---|---|---|---|---|
+| The wire's mean lateness | | 0.23 ms | 0.98 ms | 0.76 ms | 0.92 ms |
+| Proved and saved a second | | 25,417 | 22,971 | 72,099 | 229,042 |
+| Of offers | Within 2 points | 76.1% | 68.8% | 72.0% | **68.7%** |
+| Reply overhead at p99 | 20 ms | **53 ms** | **289 ms** | **2,294 ms** | **1,942 ms** |
+| The nodes' cores | 10.5 times | 14.7 | 14.2 | 45.4 | 150.2 |
+
+No two runs had an equal wire. Scale 10 is 0.7 points below scale 1 at the same mean lateness, and up to 4.4 points below it by [other measures of the wire](power-and-hosts.md#no-wire-was-equal).
+No role was full at scale 10.

@@ -43,7 +43,7 @@ The first test of the frontier assumed that two anchors in different countries c
 
 ## What it gained and cost, on real processes
 
-`fenwater` at scale 0.3, three runs each of 0.6.0 and `15cfcd70` in turn; docs/performance.md has the table. The new wire, the witnesses and the planner changed together, so their gains are not apart.
+`fenwater` at scale 0.3, three runs each of 0.6.0 and `15cfcd70` in turn; [the earlier figures](earlier-figures.md#070-against-060) have the table. The new wire, the witnesses and the planner changed together, so their gains are not apart.
 
 - The share fell by 1.5 points. Never-once went from 85.5% to 82.4%, and its ceiling from 89.8% to 87.0%, so that is the rule's cost. Never-twice rose from 61.0% to 64.8%.
 - CPU for each round trip fell from 919 to 749 µs at the median. The witnesses took 1 to 2 CPU-seconds of a run, and the simulated Earth about 175, up from 164.

@@ -66,7 +66,7 @@ A floor for those would refuse reporters who now prove most of what they send, s
 
 At scale 0.1, seeds 42 and 43 prove 22.4% and 28.1%, where 0.6.0 proves 22.3% and 26.8%. `fenwater` at scale 0.3, seed 41, rose from 78.6% to 80.4%.
 
-[Real processes at scale 1](../docs/performance.md#the-share-that-proves-on-measured-pings) later agreed with the simulator to within two points, on seeds 9683 and 9684. They reach 98% of those sent, and still miss 34% and 60%.
+[Real processes at scale 1](earlier-figures.md#the-share-that-proves-on-measured-pings) later agreed with the simulator to within two points, on seeds 9683 and 9684. They reach 98% of those sent, and still miss 34% and 60%.
 Never-twice proved 25.8% and 26.6% to the named bureau, against 23.8% and 23.9% with 0.6.0. To any bureau it proved 95.4%, against 86.1%, while never-once rose only from 48.7% to 49.6%.
 
 On real processes, 150 clients who need long circuits ran among hostile relays, hijacks and paused landmarks. They proved 3,295 round trips on four relays, 1,898 on five and 677 on six. None of the 77 that were detoured was Proved.

@@ -41,5 +41,5 @@ its bytes and its hash. A claim without stage times is judged as one stage even 
 
 ## What it gained
 
-See [performance.md](../docs/performance.md). Pure never-twice gains nothing from stages: each end already times its own leg, and no landmark's
+See [the earlier figures](earlier-figures.md#round-trips-proved-and-saved). Pure never-twice gains nothing from stages: each end already times its own leg, and no landmark's
 stamp can shorten that.

@@ -51,7 +51,7 @@ The medians are 9,924 and 9,933, and the CPU's are 793 and 864 µs, which is ins
 ## The release
 
 0.7.0 and 0.8.0 (`c5a96d20`) ran in turn, three times each, with no untimed run first. Each turn ran scale 0.4 and then the full size, on new seeds.
-[The manual](../docs/performance.md#against-070) has the commands and the headline figures of all twelve runs. None broke a promise.
+[The earlier figures](earlier-figures.md#080-against-070) have the commands and the headline figures of all twelve runs. None broke a promise.
 
 | Turn | Proved and saved a second, at 0.4 | At full size | Held in ms at p99, at full size | Offers refused there as `Busy` | As `ProbesFail` | As `NoCircuit` | CPU-seconds of the whole turn | Waited for the host |
 |---|---|---|---|---|---|---|---|---|
