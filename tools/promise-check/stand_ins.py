@@ -168,8 +168,10 @@ class Check:
         network.run("admin", "backup", "backup", check=True)
         self.send_across("lost", SHARDS[0], kill=True)
         network.recover()
-        network.kill(*SHARDS[1])
-        network.run("admin", "restore", "backup", "--group", "log-1", check=True)
+        # Any of the three others may have stood in, and a restore that loses nothing fails no audit.
+        shard = min({shard_of(it) for it in self.has_all("lost", "P3: an export has each saved receipt once")} - {"0"})
+        network.kill(*(name for name in network.commands if name.startswith(f"log-71{shard}")))
+        network.run("admin", "restore", "backup", "--group", f"log-{shard}", check=True)
         network.recover()
         network.run("admin", "add-editor", "new", "--all-stories", "--out", "new", check=True)
         audit = network.run("audit", "--home", "new", "--story", "lost")
