@@ -874,7 +874,7 @@ A stalled witness gives "no reply in time". The failed lab run said "unreachable
 Reading the code did. An editor gives the witnesses 10 s, and then asks the directory, for about 20 s. If both come back in that second wait, she is told the witnesses' old error, and her two minutes are not used.
 With the directory and the witnesses paused for 13, 18, 25 or 45 s, an audit failed as they resumed, in that run's very words. For 5 and 35 s it read the log.
 
-One thing was not reproduced. In the failed run the lab's own packets were 348 ms late on average, against 6 to 47 ms here. So whole processes were probably held up then, and not only their writes. What held them is not known.
+One thing was not reproduced. In the failed run the lab's own packets were 348 ms late on average, against 6 to 47 ms here. So whole processes were probably held up then, and not only their writes. A real stall of the machine did that [later](#every-failed-run), by a way that is not known.
 
 ### What the checkers had wrong
 
@@ -901,3 +901,62 @@ So the aim of no failed send is met for `post` and `send-file` with `--accept-pr
 
 The test in `cli/tests/rolling` sends files through every restart, and messages through all but the instant at which a relay or an instance stops.
 It failed when the endpoint, the client or a node's calls were made to end on the new kind. Its first form and its present one each passed 18 times in 18 on two cores, in 30 to 100 s: alone, three at once, and under `tools/stall`.
+
+## The check of release 0.9.0
+
+The whole check ran three times, on development builds and on eight cores of a machine whose load was often over 50. Each run had a file system of its own in memory, so none tests `fsync`.
+The scripts of the rows marked † are not in this repository. Their faults include a rolling upgrade, which does not wait for the others to end.
+
+**On the final code, `9900bd89`, it found no false proof, no loss and no wrong answer.** Of its 26 runs, two failed, each by a checker's mistake. On the way there it found one wrong certificate, which is mended.
+
+| Run on `9900bd89` | Seeds | Size |
+|---|---|---|
+| † Every command, over five sites, twice | 7451, 7452 | 320 faults, 2,324 commands, 17,639 receipts; 95 and 89 rules |
+| † Waivers, homes put back, six changes of keys and seven hand-overs | 7461, 7462 | 312 faults, 819 commands, 10,096 receipts. One run failed. |
+| † The lab: `hostile` in a crowd, with uploads and with waivers; `flicker`, `surge-3x`, `churn`, `rewind` | 7401 to 7407 | 164,572 sent; 3,321 detoured, none Proved; 144 rests |
+| † The rolling upgrade alone | | 42 restarts. None of 928 messages and 105 files and items failed. |
+| The black box with restores, with three instances and on old disks | 7421, 7426, 7427 | 2,433 sends Proved and saved |
+| `stored.py`, `keeping.py`, `two_keys.py`, `streams.py` | 7422 to 7425 | Called stored 251 times; 1,689 receipts pruned, with six restores; 129 items; 6,059 connections whole and 18 reset |
+| `stand_ins.py`, `revoked.py`, `cut_short.py`, `addresses.py` | 7428, 7429 | The first failed. |
+| † The scripts of both findings | | Both are mended. |
+
+| Earlier | Seeds | Runs that failed | The lab | Every command |
+|---|---|---|---|---|
+| `fcad5b72` | From 7101 | 1 of 21 | 87,873 sent; 2,105 detoured, none Proved | 315 faults, 2,060 commands |
+| `480e5b92` | From 7201 | 3 of 21 | 92,498 sent; 2,052 detoured, none Proved | 314 faults, 1,853 commands |
+
+The clean rolling upgrade was luck, since nothing had changed there. Over its three whole runs, 7 of 2,749 messages failed, and none of 298 files and items.
+
+### The wrong certificate
+
+A reporter's home is copied. An item then leaves with all of her policy waived, and the copy is put back. On a good link the item went again, and its only certificate said that all its content was Proved.
+A waiver gives an item a random new tag, of which only her home had known. No random run had put a home back under a waiver. Reading the mend of a neighbouring bug suggested it.
+
+[The mend](waivers.md) names the waiver to the log under each earlier tag. The case then joined the random run. On seed 7361, 7 of 23 certificates were wrong on `480e5b92` and none of 20 on `52e79cb7`. On the final code none of 27 was.
+
+**`send-file` still says "All of its content went by Proved round trips" in that case.** It has no certificate, and the manual now says that an upload which her home has forgotten is left out.
+
+### Every failed run
+
+| Code and run | What failed | Cause |
+|---|---|---|
+| `fcad5b72`, the rolling upgrade | 4 of 954 messages | They were in flight through a node that stopped, as above. |
+| `480e5b92`, the rolling upgrade and `stored.py` | A reporter could not join, and a restore found the witnesses "unreachable". | The machine's disk stalled. Their data was in memory, yet a witness that logs each second was silent for up to 21 s at a time, over 80 s. So a real stall holds up whole processes, as the failed lab run above suggested. The receipts of both went unchecked. `stored.py` passed with that seed on `52e79cb7`. |
+| `480e5b92`, waivers | Three files were called Proved, although their stories have waived receipts. | The checker's mistake. Each was stored before a second command waived, and that one said so. A first command is now excused only if later ones own to every waived receipt. |
+| `9900bd89`, waivers | `send` named more as waived than its receipt did. | The checker's mistake. A second attempt had waived more, and she was told of both. What she is told must now equal all that her attempts waived. |
+| `9900bd89`, `stand_ins.py` | An audit passed after shard 1 was restored from an older backup. | The checker's mistake. The audit had all six receipts. Any of three shards may stand in, and a restore that loses nothing rightly fails no audit. In one of three more networks shard 1 got no receipt, and the same followed. It now restores a shard that has one, and passed with that seed. |
+
+Both records of waivers pass under their new rules, with no new run. **Nobody else has read these last three replacements.**
+
+### Changed tests
+
+All that changed since `73ad2d25` were read. Most are new or as strict. These are looser.
+
+| Test | Change |
+|---|---|
+| `a_detour_whose_time_wavers…` | Two of 200 offers may never leave. None of 20 could. |
+| `a_slow_log_costs…` | The same limit holds over 240 s and not 60, which hides more of a burst at the start. |
+| `a_policer_with_a_deep_bucket…` | It is new, and its limit went from a tenth to a ninth before the release. The old code fails either. |
+| The stored network of 0.9.0 | Its upload need not say that it resumes, and its hand-over may be tried again. Older releases are held to what they were. |
+
+Not checked: full scale, a release build, power loss, `routes.py`, `suspended.py`, `hosts.py`, upgrades from 0.8.0, Windows and macOS, the web exit, and two copies of one home that are both used.
