@@ -209,6 +209,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [What a client's round trip costs](the-clients-cost.md)
 - [The aims of 0.9.0](aims-of-0.9.0.md)
 - [Three questions at scale, before 0.9.0](three-questions-at-scale.md)
+- [The last of the field](the-last-of-the-field.md)
 
 ## Running a network
 
