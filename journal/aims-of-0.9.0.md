@@ -30,7 +30,7 @@ This lists every aim that was set for the release. **Missed** means that it was 
 | A slow part costs no more than a dead one, and the listed outages are mended | Met | One case, a rolling reboot, now lets the operator resurvey, which is looser. [Stores and bureaus](slow-parts.md), [leaders](a-slow-leader.md) |
 | No lost data or undone order inside the promises is left in the known issues | **Missed** in part | A restore can bring back receipts that 0.8.0 pruned, if the shard was lost before the ledger took those prunes over. Witnesses that 0.7.0 founded do not silence the old ones. An S3 server that answers before it syncs can lose copies. [Ledger](one-ledger.md) |
 | An independent record of clients under faults breaks no promise | Met | 26 runs on `9900bd89`. Two failed by their checkers' mistakes. [Entry](promise-check.md#the-check-of-release-090) |
-| Say how many lines went and came | Met only for the whole release | About 44,500 lines of Rust came and 17,100 went, tests included. |
+| Say how many lines went and came | Met only for the whole release | About 45,300 lines of Rust came and 17,600 went, tests included. |
 
 ## The network stays up at its peak
 

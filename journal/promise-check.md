@@ -946,7 +946,8 @@ A waiver gives an item a random new tag, of which only her home had known. No ra
 | `9900bd89`, waivers | `send` named more as waived than its receipt did. | The checker's mistake. A second attempt had waived more, and she was told of both. What she is told must now equal all that her attempts waived. |
 | `9900bd89`, `stand_ins.py` | An audit passed after shard 1 was restored from an older backup. | The checker's mistake. The audit had all six receipts. Any of three shards may stand in, and a restore that loses nothing rightly fails no audit. In one of three more networks shard 1 got no receipt, and the same followed. It now restores a shard that has one, and passed with that seed. |
 
-Both records of waivers pass under their new rules, with no new run. **Nobody else has read these last three replacements.**
+Both records of waivers pass under their new rules, with no new run. A second reader found each old rule wrong, and two of the new ones as strict. The rule for a first command passed a doctored record.
+It now also asks that the story's first session has no waiver. That record then fails, and both true ones pass.
 
 ### Changed tests
 
