@@ -213,7 +213,7 @@ def check_log(network: Network, record: Path, attempts: list[Json], findings: Fi
             check_reading(reading, attempts, ledger, keys_of(network), findings)
     findings.require("stories" in reading and reading["holds"] is not None, "P3: the log can be read", reading["said"])
     for it in attempts:
-        findings.counts[f"commands whose receipts were {'read' if 'was_read' in it else 'pruned unread'}"] += 1
+        findings.require("was_read" in it, "`read` ran between each command and the prune of its day", it)
 
 
 def check_items(network: Network, record: Path, attempts: list[Json], findings: Findings) -> None:
