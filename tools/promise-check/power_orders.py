@@ -96,7 +96,8 @@ def give_orders(network: Network, hosts: list[str], record: Path, stop: threadin
         append(file, order)
         ran = network.run(*order["words"])
         order["said"] = (ran.stdout + ran.stderr)[-400:]
-        if ran.returncode == 0:
+        had_taken_effect = order["tries"] > 1 and "there is no hold called" in ran.stderr
+        if ran.returncode == 0 or had_taken_effect:
             order["ended"] = time.time()
         append(file, order)
 
