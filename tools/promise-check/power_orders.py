@@ -74,7 +74,8 @@ def next_order(orders: list[Json], keys: list[str], hosts: list[str]) -> Json:
         old, new = witnesses_after(orders, hosts)[0], f"{hosts[(changes - 1) % len(hosts)]}:{7911 + changes}"
         return {"deed": deed, "words": ["admin", deed, old, "--new", new, "--wait-s", "30"], "new": new}
     if deed == "backup":
-        return {"deed": deed, "words": ["admin", deed, "backup"]}
+        # A folder is refused once its last day has grown and been pruned.
+        return {"deed": deed, "words": ["admin", deed, f"backup-{today}"]}
     if deed == "release" and loose:
         name = draw.choice(loose)
         return {"deed": deed, "words": ["retention", deed, name], "name": name}
