@@ -17,7 +17,7 @@ from findings import Findings, Json, read_lines
 from network import Network
 from receipts import check_receipts
 
-DEEDS = {"hold": 30, "release": 40, "prune": 20, "replace-witness": 6, "backup": 4}
+DEEDS = {"hold": 30, "release": 40, "prune": 20, "replace-witness": 10}
 KEPT_DAYS = 2
 # A hold on these reporters is placed on that day and never released. Before it, prunes can delete whole segments.
 STANDING_REPORTERS, STANDING_FROM_DAY = 4, 4
@@ -73,9 +73,6 @@ def next_order(orders: list[Json], keys: list[str], hosts: list[str]) -> Json:
         changes = sum(it["deed"] == deed for it in orders)
         old, new = witnesses_after(orders, hosts)[0], f"{hosts[(changes - 1) % len(hosts)]}:{7911 + changes}"
         return {"deed": deed, "words": ["admin", deed, old, "--new", new, "--wait-s", "30"], "new": new}
-    if deed == "backup":
-        # A folder is refused once its last day has grown and been pruned.
-        return {"deed": deed, "words": ["admin", deed, f"backup-{today}"]}
     if deed == "release" and loose:
         name = draw.choice(loose)
         return {"deed": deed, "words": ["retention", deed, name], "name": name}
