@@ -131,8 +131,8 @@ Real runs here are of development builds on a busy machine.
 | Aim | Outcome | Evidence or reason |
 |---|---|---|
 | An independent check of the promises on the final code, with the new work in its mix | Met | On `9900bd89`, at a small scale. [Entry](promise-check.md#the-check-of-release-090) |
-| The ledger, the witnesses' set and waiting keys survive real power cuts | **Not reached** | |
-| At ten times the load, the share is within 2 points, through a burst and a lost site | **Not reached** | It [fell 7 points](power-and-hosts.md) in 0.7.0. |
+| The ledger, the witnesses' set and waiting keys survive real power cuts | Met, with gaps | 90 cuts on 19 hosts showed no loss. One hold is in doubt, no prune was cut short, and backups were dropped in mid-run. [Entry](three-questions-at-scale.md) |
+| At ten times the load, the share is within 2 points, through a burst and a lost site | **Missed** | 15 to 17 points, on hosts that withheld a tenth of their CPU. The burst and the lost site did no lasting harm. The simulator has no gap, and the cause is not shown. [Entry](three-questions-at-scale.md) |
 | An hour at full size, which traces the growing memory and the silent shard | Met in part | No promise broke. The memory grows as bounded caches fill, and no shard fell silent, so that was not traced. [Entry](three-questions-at-scale.md) |
 | A README of 700 words, and open bugs on their own page | Met | |
 | A manual by reader, in 40,000 words | Met | About 39,000 with the README, from 79,700 |

@@ -5,7 +5,7 @@
 2. Do the ledger, the witnesses' set and the keys that wait for the log survive power cuts that lose unsynced writes? SIGKILL keeps such writes, so one machine cannot show a missing `fsync`.
 3. Does the share hold at ten times the load, through a burst and the loss of a site? The aim is 2 points, against scale 1 on the same hosts. Scale 1 already fills 32 cores.
 
-Every promise that was checked held. The hour showed no leak and no stall, and 90 power cuts lost nothing.
+Every promise that was checked held. The hour showed no leak and no stall, and 90 power cuts showed no loss, with one hold of 67 in doubt.
 **Ten times the load missed its aim by far:** it proved 15 to 17 points less than scale 1 on the same hosts.
 
 All runs used release builds without link-time optimisation, on virtual machines that share their processors. They cost 378 core-hours.
@@ -95,8 +95,11 @@ Her folder mends a ledger that the network has lost. So two of the readings came
 The check itself went wrong three times, and was mended as it ran. No requirement on the record was changed.
 
 - Its own list of hosts was not synced, and the first cut emptied it. So half the reporters were idle for most of the first 18 cuts. That is also the only sign in this run that a cut drops writes: [the control](power-and-hosts.md#power-losses) was not repeated.
-- A `release` took effect and was cut short. Given again, it says `there is no hold called`, and the check kept trying. It now takes that for done, on a repeat alone. Had that one hold been lost, it would have looked the same.
-- A backup was refused because its folder's last day had grown and been pruned, as the manual says. The check kept trying that too, and now makes no backups. Through these two, about 35 cuts met no new order.
+- A `release` was cut short. Given again, it said `there is no hold called`, and the check kept trying. It was then changed to take that for done. Had that one hold been lost, it would have looked the same.
+- A backup was refused because its folder's last day had grown and been pruned, as the manual says. The check kept trying that too, until that order's folder was changed by hand. The next backup was cut four times, and succeeded at the fifth.
+  Backups were then dropped for the rest of the run. Through all this, about 35 cuts met no new order.
+
+A second reader found both changes weaker than the check had been. So backups are among the orders again, and a hold that a first try does not find fails the run. **The run was not repeated with that script,** and no backup that was cut short has been restored.
 
 Not shown: a prune that is cut short, since none happened to be; a restore of the log that loses receipts; and a half-written block.
 The audit counted 52 gaps and 367 unclosed sessions. They came with the cuts of reporters' hosts, none hid a receipt that was called saved, and they were not traced one by one.

@@ -17,7 +17,7 @@ from findings import Findings, Json, read_lines
 from network import Network
 from receipts import check_receipts
 
-DEEDS = {"hold": 30, "release": 40, "prune": 20, "replace-witness": 10}
+DEEDS = {"hold": 30, "release": 40, "prune": 20, "replace-witness": 6, "backup": 4}
 KEPT_DAYS = 2
 # A hold on these reporters is placed on that day and never released. Before it, prunes can delete whole segments.
 STANDING_REPORTERS, STANDING_FROM_DAY = 4, 4
@@ -73,6 +73,9 @@ def next_order(orders: list[Json], keys: list[str], hosts: list[str]) -> Json:
         changes = sum(it["deed"] == deed for it in orders)
         old, new = witnesses_after(orders, hosts)[0], f"{hosts[(changes - 1) % len(hosts)]}:{7911 + changes}"
         return {"deed": deed, "words": ["admin", deed, old, "--new", new, "--wait-s", "30"], "new": new}
+    if deed == "backup":
+        # A folder is refused once its last day has grown and been pruned.
+        return {"deed": deed, "words": ["admin", deed, f"backup-{today}"]}
     if deed == "release" and loose:
         name = draw.choice(loose)
         return {"deed": deed, "words": ["retention", deed, name], "name": name}
@@ -94,8 +97,9 @@ def give_orders(network: Network, hosts: list[str], record: Path, stop: threadin
         append(file, order)
         ran = network.run(*order["words"])
         order["said"] = (ran.stdout + ran.stderr)[-400:]
-        had_taken_effect = order["tries"] > 1 and "there is no hold called" in ran.stderr
-        if ran.returncode == 0 or had_taken_effect:
+        # An earlier try may have released it. At a first try, the hold was lost.
+        order["found_no_hold"] = "there is no hold called" in ran.stderr
+        if ran.returncode == 0 or order["found_no_hold"]:
             order["ended"] = time.time()
         append(file, order)
 
@@ -160,5 +164,7 @@ class Ledger:
         for count, order in enumerate(self.orders):
             is_right = order["her_witnesses"] == sorted(witnesses_after(self.orders[:count], hosts))
             findings.require(is_right, "her folder has each change of witnesses that she was told of", order)
+            is_lost = order.get("found_no_hold", False) and order["tries"] == 1
+            findings.require(not is_lost, "a hold that she was told of is there to be released", order)
             findings.counts[f"orders: {order['deed']}"] += "ended" in order
             findings.counts[f"orders that she had to give again: {order['deed']}"] += order["tries"] > 1
