@@ -567,3 +567,37 @@ A still earlier build [missed the aims](#bulk-beside-tcp) on fast links, with 2%
 
 No two runs had an equal wire. Scale 10 is 0.7 points below scale 1 at the same mean lateness, and up to 4.4 points below it by [other measures of the wire](power-and-hosts.md#no-wire-was-equal).
 No role was full at scale 10.
+
+## First runs of 0.9.0
+
+These rows of `bench/peak.py` ran once each on `fcad5b72`, with seed 8101, on 32 cores that the host left alone. None broke a promise. Reply to saved was 3.2 s or more at p99 in every row of full size, which [was then mended](after-the-crowd.md).
+
+| Row and seconds | In time a second, in each 5 s | Held at p99, in s | Refused as `Busy`, in % |
+|---|---|---|---|
+| `site`, 40 | 25,098; 21,958; 19,814; 23,473; 24,300; 24,844; 24,932; 24,837 | 0.7 | 3.8 |
+| `echo`, 20 | 23,824; 23,607; 19,903; 22,726 | 1.1 | 5.6 |
+| `cold --at-once --pings DIR`, 75 with the lab's start | 1; 0; 0; 1; 14; 36; 613; 2,539; 5,464; 8,831; 12,015 | 7.1 | 16.6 |
+| `steal`, 20 | 14,350; 14,412; 14,712; 15,148 | 3.4 | 22.6 |
+| `exodus`, 32 | 23,476; 19,049; 6,907; 15,640; 21,172; 23,128 | 3.2 | 13.5 |
+| `return`, 32, after 60 offline | 24,032; 21,129; 20,830; 24,005; 24,890; 25,218 | 1.1 | 3.7 |
+| `deaths`, 40, at a tenth of the size | 2,069 before, and 1,957 at the worst | 2.2 | 6.8 |
+
+In that cold start, 39% of offers were refused for want of a planner. Planners had only 1.7 cores, while 14 of their threads waited for one. Endpoints and relays took 4.7 cores each.
+
+### A host that takes a third of the cores
+
+Four rows of a trial build ([the variants](after-the-crowd.md)) met a host that took 5 to 10 of the 32 cores. They compare nothing, but show what such a host costs. No promise broke.
+A calm day had 2,678 a second, with 52% refused as `Busy`. `steal` had 756, `double` 2,345 and `burst` 9,365.
+Later benchmarks first read the stolen time in `/proc/stat` during their build, and were to stop at 1.5 cores. None stopped, and one still lost ten cores later, for some minutes.
+
+### Beside the release's figures
+
+- In `double`, the release's first second after the onset had 4,948, 11,089 and 11,168 in time. Single seconds later fell to 17,305. In `burst` the first second had 2,539, 3,889 and 3,269, and the rate dipped to about 15,000 once more as the burst ended.
+- In `echo`, the release proved 57% of the offers of clients under `echo` and 65% of the others', 55% of heavy senders' and 67% of light ones'. 0.8.0 proved 45%, 56%, 48% and 54%. They took 19.0 and 27.9 packets for each.
+  The release's rate fell through its 15 s, from 22,837 to 18,301 in 5 s, so a longer run may be worse.
+- The report of the cold start counts 18,486 a second in time, where the script's sample gives 17,644. In the other rows the two agree within 1%.
+- The lab of `69f82d8` reported "a Proved round trip lacks its true routes" once in each of two runs, of four. That is of the first version alone, and was not traced.
+- `bench/relay.sh`'s program, with Tor 0.4.9.11 on 8 cores and `--rates 20000,0 --seconds 2`, ended with "unexpected end of file" from a SOCKS stream before its first row. The cause was not traced.
+- The comparison with etcd was to run three rounds, and was stopped at 200 s with one printed.
+- On a quiet machine, `9900bd89` stored 30 MB over lossy Wi-Fi in 8.6 s, and over 4G in 63.6 s with 24% Unproved. Behind a policer 10.2% of 4 MB was Unproved. All three miss their aims.
+  A video over Wi-Fi had 71% of TCP's goodput, and the desk 79%. 200 short items were stored in 18.5 s, and fetched in 7.8 s.
