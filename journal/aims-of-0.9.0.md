@@ -1,7 +1,7 @@
 # The aims of 0.9.0
 
 This lists every aim that was set for the release. **Missed** means that it was tried or measured, and fell short. **Not reached** means that it was not built, or not measured.
-"Full size" is 6,000 relays and 30,000 clients on 32 cores. Rates are of offers that were Proved and saved within 4 s, each second. A figure is from one run of an early build, unless its row says more.
+"Full size" is 6,000 relays and 30,000 clients on 32 cores. Rates are of offers that were Proved and saved within 4 s, each second. A figure that the performance page lacks is from an earlier build, and often from one run.
 [The performance page](../docs/performance.md) has the figures of the release itself.
 
 ## Every answer is true by construction
@@ -38,12 +38,12 @@ This lists every aim that was set for the release. **Missed** means that it was 
 |---|---|---|
 | Worlds for each row, with quick twins, and `in_time_by_second` | Met | `bench/peak.py` and `testing/sim/tests/peak.rs` |
 | A calm day proves no less than 22,400 to 23,700 | Met | 24,503 to 25,404, in turn with 0.8.0's 24,108 to 24,517. A host that withholds cores costs much of that. [Figures](../docs/performance.md#the-peak-hour) |
-| A cold start has 90% of its steady rate within 30 s | Met | 20, 17 and 13 s, in turn with 0.8.0, which proved 2 a second at most. Clients start over 19 s. All in one instant still stop a small simulated machine for 25 s. [Entry](the-endpoint-sees-the-crowd.md#the-start) |
-| With half the clients on `echo`, as on a calm day | **Missed** | 20,653 against 23,928. A round trip under `echo` takes 8.7 packets more. [Entry](cheaper-echo.md) |
+| A cold start has 90% of its steady rate within 30 s | Met, but not in one instant | 11 s on the final code, and 13 to 20 s in three earlier runs, in turn with 0.8.0, which proved 12 a second at most. Clients start over 19 s. All in one instant stop the machine for 30 s. [Entry](after-the-crowd.md#a-start-in-one-instant) |
+| With half the clients on `echo`, as on a calm day | **Missed** | 20,257 against about 25,000, where 0.8.0 had 13,520. A round trip under `echo` takes 8.7 packets more. [Entry](cheaper-echo.md) |
 | Four times the load keeps 90% in every 5 s | **Missed** | 9,521 to 14,039 in the worst 5 s, of about 24,700; 0.8.0 had 177 to 1,223. The first second alone loses more than the aim allows, since its messages leave before any answer can show a queue. [Entry](after-the-crowd.md#the-first-seconds) |
 | A lost site keeps 90% | **Missed** in one run of three | 92%, 97% and 84% of all, where 0.8.0 had 34%, 98% and 99%. Those who can no longer prove were not counted apart. [Figures](../docs/performance.md#the-peak-hour) |
-| Twice the load is steady, at 90% of its best | **Missed** | 14,269 at the onset, and then 28,549 to 34,257. The onset fails as a burst's does. [Entry](where-the-time-goes.md#with-the-endpoints-advice) |
-| Deaths hold offers for 300 ms at p99 | **Missed** | 395 ms, from 2 s. What is left was not traced. [Entry](one-budget.md#a-death) |
+| Twice the load is steady, at 90% of its best | **Missed** | 15,589 to 21,263 in the worst 5 s, and about 34,000 in the best. The onset fails as a burst's does. [Entry](after-the-crowd.md#the-first-seconds) |
+| Deaths hold offers for 300 ms at p99 | **Missed** | 1.7 s in one run. In the simulator a few heavy senders behind small relays set that figure. [Entry](holds-after-a-death.md#with-tors-bandwidths) |
 | A returning country, an exodus of relays, and a host that steals CPU | Run once each | The worst 5 s had 78% and 30% of the rate before. A host that steals a fifth leaves 14,655. [Entry](after-the-crowd.md#the-other-rows) |
 | Planning admits what it can finish, and a refused client costs almost nothing | **Missed** in part | A cold start's planning fell from 120 to 65 core-seconds, and not to a tenth. A refused client still asks again and again. [Entry](the-planner-picks.md) |
 | One brake replaces the client's several, and both designs are measured | **Missed** in part | Inferring a crowd and the endpoint's advice were both built. The chooser's debt, the backlog's pace and the relays' scores are still apart. [Entry](the-endpoint-sees-the-crowd.md#what-is-left) |
@@ -51,13 +51,13 @@ This lists every aim that was set for the release. **Missed** means that it was 
 | A calm day's p99 and lossy links get no worse | Met, as far as measured | Reply to saved is 2.03 to 2.05 s. The overhead at p99 swings between 0.1 and 2 s in both releases. One simulated lossy world of eight is worse. [Entry](after-the-crowd.md) |
 | No promise breaks in these runs | Met | |
 | The share is reported by timing, by policy, and for light and heavy senders | Met in part | `bench/peak.py` prints it, from a sample of the clients. It came too late for the calm day's runs. |
-| Each row holds in the worst of three runs in turn with 0.8.0 | **Not reached** | Only the calm day and the cold start ran in turn. |
+| Each row holds in the worst of three runs in turn with 0.8.0 | **Missed** | The calm day, the burst, the lost site and twice the load ran three times in turn; `echo` and the cold start once on the final code, and the deaths alone. [Figures](../docs/performance.md#the-peak-hour) |
 
 ## Twice the load on one machine
 
 | Aim | Outcome | Evidence or reason |
 |---|---|---|
-| 46,000 a second | **Missed** | 28,549 to 34,257. At that aim the hops alone would take 17 cores, while relays are processes with sockets. [Entry](fetching-ahead.md#what-stands-in-the-way) |
+| 46,000 a second | **Missed** | 33,744 to 34,253 in the best 5 s, where 0.8.0 had 11,576 to 20,393. At that aim the hops alone would take 17 cores, while relays are processes with sockets. [Entry](fetching-ahead.md#what-stands-in-the-way) |
 | 350 µs of CPU for each Proved round trip | **Missed** | 598 to 613 µs, where 0.8.0 takes 660 to 676. Clients, endpoints and relays each take 160 to 230 µs, with flat profiles. [Entry](where-the-time-goes.md) |
 | 10.5 packets under `own` | **Missed** | 12.5 to 13.0, from 13.4 to 13.7. No rule for claims gets under 9.8 without a later receipt. [Entry](one-schedule.md) |
 | 14 packets under `echo` | **Missed** | About 8.7 more than under `own`, in the simulator. 14 is the floor for lone messages. [Entry](cheaper-echo.md) |
@@ -84,7 +84,7 @@ Real runs here are of development builds on a busy machine.
 | The desk has 70% of TCP's rate over Wi-Fi | Met in some runs | 66% to 77%, and less under load. [Entry](an-editors-calls.md) |
 | A spoiled piece rests its circuit, and someone else tries to read one | Met | [Rule](spoiled-pieces.md), [tries](breaking-rests-and-keys.md#rests) |
 | The pace suits 0.5 to 200 Mbit/s under both timings, with a second circuit where one relay is the limit | **Missed** on slow links | Under `echo`, 0.5 Mbit/s gets 14% of TCP's rate. Behind a real policer 6% to 11% is Unproved, against 10%. [Entry](the-last-of-the-field.md) |
-| Downloads and the proxy improve, and are published beside TCP | **Missed** | They gained next to nothing, since P6 still stops their circuits. On three new links, downloads have 67%, 53% and 33% of TCP's rate, and uploads 80%, 69% and 53%. |
+| Downloads and the proxy improve, and are published beside TCP | **Missed** | They gained next to nothing, since P6 still stops their circuits. [Figures](../docs/performance.md#bulk-beside-tcp) |
 | Every field case is gone | **Missed** | Uploads over 4G and over lossy Wi-Fi remain, and the policer's passes three times in five. |
 
 ## A reporter can work from anywhere
@@ -142,4 +142,4 @@ Real runs here are of development builds on a busy machine.
 | The changelog has each changed promise and upgrade step | Met | |
 | A used 0.8.0 network is upgraded by those steps, and read back | Met | An item without a certificate becomes NOT KNOWN if the log was ever restored. [Entry](upgrading-a-used-network.md) |
 | The main job is timed against 0.8.0 and the first working version | Met | 5,300 a second against the first version's 4,100, at a fifth of the size. [Figures](../docs/performance.md#against-the-first-working-version) |
-| The cases, CI and the README's two commands pass on the final code | **Not reached** | |
+| The cases, CI and the README's two commands pass on the final code | Met, but for five cases | Those are in the first table. |
