@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, Write};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use alibi_base::Identity;
 use alibi_directory::calls::GetDisowned;
@@ -229,6 +229,10 @@ impl Editor {
             Some(first) => self.shards.read(first.shard, &AskScope { filter: asked.clone(), checkpoints }).await?,
             None => anyhow::bail!("the directory lists no log"),
         };
+        let today = Day::of(SystemTime::now()).max(permit.as_ref().map_or(Day(0), |permit| permit.day));
+        for Pinned { shard, checkpoint, .. } in &pinned {
+            checkpoint.check_day(self.verifier.network(), today).with_context(|| format!("log shard {shard}"))?;
+        }
         Ok(Reading { pinned, asked: asked.clone(), scope, permit })
     }
 

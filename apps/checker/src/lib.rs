@@ -84,7 +84,7 @@ impl Request {
             self.disowned.as_deref().map(|path| files::parse_toml(path, &text_of(picked, path)?)).transpose()?;
         if let (Some(path), Some(list), Some(network)) = (&self.disowned, &disowned, &network)
             && !self.trust_retired
-            && !network.retired.is_empty()
+            && network.has_retired_keys()
             && list.is_of(network)
             && !list.is_in_force(network)
         {

@@ -112,15 +112,20 @@ impl Desk {
     pub(crate) fn disowned(&self) -> anyhow::Result<Option<Disowned>> {
         let list: Option<Disowned> =
             self.disowned.try_exists()?.then(|| files::read_toml(&self.disowned)).transpose()?;
-        let is_genuine = list.as_ref().is_none_or(|list| list.is_of(&self.network));
+        // Another command may have written it under a new key, which that put in her file first.
+        let is_genuine = match &list {
+            Some(list) => list.is_of(&self.network) || list.is_of(&Network::of(&self.home)?),
+            None => true,
+        };
         anyhow::ensure!(is_genuine, files::blame(&self.disowned, "it was changed, or is not this network's"));
         Ok(list)
     }
 
     pub(crate) async fn learn_disowned(&self, shards: &Shards) -> anyhow::Result<()> {
         let list = alibi_directory::disowned(&shards.directory).await?;
-        anyhow::ensure!(list.is_of(&self.network), "your network.toml lacks the key that signed the list");
-        Ok(list.keep_at(&self.disowned, &self.network)?)
+        let network = Network::of(&self.home)?;
+        anyhow::ensure!(list.is_of(&network), "your network.toml lacks the key that signed the list");
+        Ok(list.keep_at(&self.disowned, &network)?)
     }
 
     /// Waits for the lock of this name.

@@ -19,9 +19,10 @@ impl Desk {
     /// Writes one in the folder of an item that she has fetched, and returns its path.
     pub async fn certify_without_name(&self, path: &Path) -> anyhow::Result<PathBuf> {
         let listing = Listing::read(path)?;
-        let folder = Folder::at(self, path.into(), ItemId::new(&listing.statement.sender, listing.statement.item));
         let (shards, memory) = (self.connect(Vec::new()).await?.shards, Memory::of(self)?);
-        let certifier = Certifier::new(&shards, &self.network, &memory, tokio::time::Instant::now());
+        let desk = &self.reopened()?;
+        let folder = Folder::at(desk, path.into(), ItemId::new(&listing.statement.sender, listing.statement.item));
+        let certifier = Certifier::new(&shards, &desk.network, &memory, tokio::time::Instant::now());
         let (certificate, word) =
             certifier.without_name(listing, &folder).await?.context("the log has no word on this item for you")?;
         ensure!(word.sender_name.is_none(), "the log has named her all the same");

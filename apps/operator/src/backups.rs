@@ -78,13 +78,12 @@ impl Folder {
     /// Those that this folder has of the keys to which any backup was ever sealed.
     pub(crate) fn backup_keys(&self) -> anyhow::Result<Vec<Identity>> {
         let listed = self.network.log_keys.iter().chain(&self.network.operator_keys);
-        let others = listed.flat_map(|key| Identity::read(&self.key_path(key)));
-        Ok([self.home().identity()?].into_iter().chain(others).collect())
+        Ok([self.home().identity()?].into_iter().chain(self.secrets(listed)?).collect())
     }
 
     /// A log replica has one of the current ones too, so a backup outlives the loss of this folder.
     fn backup_holders(&self) -> anyhow::Result<Holders> {
-        let of_log = in_use(&self.network.log_keys).and_then(|key| Identity::read(&self.key_path(key)).ok());
+        let of_log = self.secrets(in_use(&self.network.log_keys))?;
         Ok(Holders { current: [self.home().identity()?].into_iter().chain(of_log).collect(), all: self.backup_keys()? })
     }
 
@@ -161,6 +160,7 @@ impl Session {
         let _turn = files::take_turn(&out.join(LOCK))?;
         let (registers, roster) = (self.registers().await?, self.view().await?.roster);
         self.mend_pages().await?;
+        self.gather_log_keys().await?;
         let (date, strays) = (self.date_at_least().await, strays(&registers, &roster));
         // The directory goes last, so that it has every snapshot that a shard of an older release still lacks.
         let mut groups = self.log_groups().await?;

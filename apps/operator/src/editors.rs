@@ -115,6 +115,7 @@ impl Session {
 
     /// Signs the editors and spares whom the operator's present key has not, and returns them.
     pub async fn sign_editors(&self) -> anyhow::Result<Vec<Member>> {
+        self.gather_log_keys().await?;
         let operator = self.folder.home().identity()?;
         self.order(|view| {
             let editors = Vec::from_iter(newly_signed(&view.roster, &operator));

@@ -20,6 +20,7 @@ use alibi_records::witness::GroupName;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
+use crate::history::History;
 use crate::lock::Locked;
 use crate::session::Denied;
 use crate::{Folder, Session};
@@ -31,7 +32,7 @@ const EARLIER_NODES: &str = "keys/earlier-nodes";
 /// A new network's keys, and their spares.
 const FIRST_PAIRS: usize = 2;
 /// For those who may be down.
-const ASK_TIME: Duration = Duration::from_secs(3);
+pub(crate) const ASK_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -45,7 +46,15 @@ struct Changing {
 }
 
 fn outdated() -> BadInput {
-    BadInput::new("another copy of this folder has changed the keys: copy its `keys` and `network.toml` here")
+    BadInput::new(
+        "another copy of this folder has changed the keys: copy its `keys` and `network.toml` here. If that copy is lost, \
+         copy a node's `network.toml` here, and run `alibi admin change-keys --only-spares`",
+    )
+}
+
+/// Whether a node's `log_keys` are all in this file.
+fn has_all(network: &Network, listed: &[PublicKey]) -> bool {
+    listed.iter().all(|key| network.log_keys.contains(key))
 }
 
 impl Session {
@@ -53,7 +62,7 @@ impl Session {
     pub(crate) async fn present_keys(&self) -> anyhow::Result<(Network, View)> {
         loop {
             let (view, ledger) = self.read_and_record().await?;
-            let (network, id) = self.folder.keys_unless_outdated(&ledger.done)?;
+            let (network, id) = self.folder.keys_if_obeyed(&ledger.done)?;
             if network.log_keys.len() <= FIRST_PAIRS || ledger.done.contains(&id) {
                 return Ok((network, view));
             }
@@ -64,7 +73,7 @@ impl Session {
     /// The check alone. It needs no more of the directory than a change of its members does.
     pub(crate) async fn check_keys(&self) -> anyhow::Result<()> {
         let (ledger, _) = self.directory.ledger().await.map_err(|why| self.refusal(why))?;
-        Ok(self.folder.keys_unless_outdated(&ledger.done).map(drop)?)
+        Ok(self.folder.keys_if_obeyed(&ledger.done).map(drop)?)
     }
 
     /// The same, for a command without which the directory may never answer. Silence says nothing.
@@ -80,8 +89,8 @@ impl Session {
         {
             self.folder.keys_unless_outdated(&ledger.done)?;
         }
-        let own = Network::of(self.folder.home())?.log_keys;
-        Ok(lists.iter().flatten().all(|listed| own.starts_with(listed)).then_some(()).ok_or_else(outdated)?)
+        let own = Network::of(self.folder.home())?;
+        Ok(lists.iter().flatten().all(|listed| has_all(&own, listed)).then_some(()).ok_or_else(outdated)?)
     }
 
     /// Those of these replicas that have yet to restart with the keys in use.
@@ -90,16 +99,19 @@ impl Session {
             let listed = self.node.call(replica, &ListedKeys, ASK_TIME).await.ok()?;
             Some((replica, self.folder.network.last_day_of(crate::folder::in_use(&listed)?)?))
         };
-        let asked = replicas.filter(|_| !self.folder.network.retired.is_empty());
+        let asked = replicas.filter(|_| self.folder.network.has_retired_keys());
         join_all(asked.map(ask)).await.into_iter().flatten().collect()
     }
 
-    /// Whether the directory obeys a key that some other copy has named, although its hosts have no later file than this one.
+    /// Whether some other copy has changed the keys, although the directory's hosts have no later file than this one.
     async fn is_ousted(&self) -> bool {
         let ask = async |replica: Peer| self.node.call(replica, &ListedKeys, ASK_TIME).await.ok();
         let lists = join_all(self.folder.network.directory_peers().into_iter().map(ask)).await;
-        lists.iter().flatten().all(|listed| self.folder.network.log_keys.starts_with(listed))
-            && self.check_keys().await.is_err_and(|why| why.is::<Denied>())
+        lists.iter().flatten().all(|listed| has_all(&self.folder.network, listed))
+            && match self.check_keys().await {
+                Err(why) if !why.is::<BadInput>() => self.check_keys_by(None, &[]).await.is_err(),
+                checked => checked.is_err_and(|why| why.is::<Denied>()),
+            }
     }
 }
 
@@ -115,12 +127,16 @@ pub enum Changed {
 
 impl Folder {
     /// Replaces the operator's key, the directory's and the log's. Run again after it was cut short, it makes no second change.
-    pub async fn change_keys(&self, may_take_over: bool, tell: impl FnOnce(Changed)) -> anyhow::Result<()> {
+    ///
+    /// It tells of the last day for which the log's key before vouches.
+    pub async fn change_keys(&self, may_take_over: bool, tell: impl FnOnce(Changed, Day)) -> anyhow::Result<()> {
         let mut folder = self.lock()?;
         let (mark, pairs) = (folder.home().path().join(CHANGING), folder.network.snapshot_keys.len());
         let (boot, session) = (alibi_net::clock::boot_id()?, || Session::open(Self::open(self.home().path())?));
         if may_take_over && (folder.is_retired()? || !mark.exists() && session()?.is_ousted().await) {
-            return folder.take_over().map(|()| tell(Changed::TakenOver));
+            let history =
+                Session::with_key(Self::open(self.home().path())?, &folder.home().identity()?)?.history().await?;
+            return folder.take_over(&history).map(|()| tell(Changed::TakenOver, folder.last_day()));
         }
         let earlier = mark.exists().then(|| files::read_toml::<Changing>(&mark)).transpose()?;
         let earlier = earlier.filter(|it| it.told_in.as_ref().is_none_or(|told_in| *told_in == boot));
@@ -142,16 +158,16 @@ impl Folder {
             let keys = folder.signing_keys_after(&successor, today)?;
             operator = Some(successor.public());
             files::write_toml(&mark, &Changing { from, operator, told_in: None })?;
-            session
+            let (keys, history) = session
                 .name_successor(&successor, keys)
                 .await
                 .map_err(|why| if why.is::<Denied>() { outdated().into() } else { why })?;
-            folder.list_keys(&successor, keys)?;
+            folder.list_keys(&successor, keys, &history)?;
         }
         let session = session()?;
         session.present_keys().await?;
         session.hand_over_key().await?;
-        tell(if earlier.is_some() { Changed::Resumed } else { Changed::Anew });
+        tell(if earlier.is_some() { Changed::Resumed } else { Changed::Anew }, folder.last_day());
         files::write_toml(&mark, &Changing { from, operator, told_in: Some(boot) })?;
         // From here on the same command is a new order, so nothing may follow, not even a sync.
         Ok(fs::remove_file(mark)?)
@@ -182,6 +198,20 @@ impl Folder {
         changes.all(|change| change == id).then_some((network, id)).ok_or_else(outdated)
     }
 
+    /// The same, once the directory has obeyed this folder. Since 0.9 every change replaces the operator's key, so any
+    /// other was overruled.
+    fn keys_if_obeyed(&self, orders: &BTreeSet<u64>) -> Result<(Network, u64), BadInput> {
+        self.keys_unless_outdated(if self.network.operator_keys.len() > 1 {
+            const { &BTreeSet::new() }
+        } else {
+            orders
+        })
+    }
+
+    fn last_day(&self) -> Day {
+        self.network.retired.iter().map(|it| it.last_day).max().unwrap_or_default()
+    }
+
     /// They come from her new key, so a change that was cut short makes the same again.
     fn signing_keys_after(&self, operator: &Identity, today: Option<Day>) -> std::io::Result<NewKeys> {
         let derive = |purpose| {
@@ -195,7 +225,8 @@ impl Folder {
 
     /// The homes of the nodes that have not been replaced since the last change of keys.
     pub(crate) fn nodes_with_earlier_keys(&self) -> anyhow::Result<Vec<String>> {
-        let earlier = fs::read_to_string(self.home().path().join(EARLIER_NODES)).unwrap_or_default();
+        let path = self.home().path().join(EARLIER_NODES);
+        let earlier = path.try_exists()?.then(|| files::read_text(&path)).transpose()?.unwrap_or_default();
         let earlier = BTreeSet::<PublicKey>::from_iter(earlier.lines().flat_map(str::parse));
         let homes = self.hosts().with_keys()?.into_iter().filter(|(key, _)| earlier.contains(key));
         let name = |(_, home): (_, alibi_base::Home)| {
@@ -217,19 +248,20 @@ impl Folder {
 }
 
 impl Locked {
-    fn list_keys(&mut self, operator: &Identity, keys: NewKeys) -> anyhow::Result<()> {
+    fn list_keys(&mut self, operator: &Identity, keys: NewKeys, history: &History) -> anyhow::Result<()> {
         let nodes = String::from_iter(self.hosts().with_keys()?.iter().map(|(key, _)| format!("{key}\n")));
         files::write_durably(&self.home().path().join(EARLIER_NODES), nodes.as_bytes())?;
         self.publish(|network| {
             network.succeed(operator.public(), keys);
+            history.add_to(network);
             network.witnesses = network.witnesses.take().map(|set| set.signed_by(operator));
         })?;
         self.take_up_key()
     }
 
-    /// It asks nobody. Only whoever can put a `network.toml` on the hosts gains anything by it.
-    fn take_over(&mut self) -> anyhow::Result<()> {
+    /// It needs nobody's leave. Only whoever can put a `network.toml` on the hosts gains anything by it.
+    fn take_over(&mut self, history: &History) -> anyhow::Result<()> {
         let operator = self.new_key()?;
-        self.list_keys(&operator, self.signing_keys_after(&operator, None)?)
+        self.list_keys(&operator, self.signing_keys_after(&operator, None)?, history)
     }
 }

@@ -7,6 +7,7 @@ mod archive;
 mod backups;
 mod editors;
 mod folder;
+mod history;
 mod homes;
 mod instances;
 mod keys;

@@ -71,7 +71,7 @@ impl Session {
             let enrolled = invited.iter().map(member).collect();
             self.give(Order { id: rand::random(), turn: None, enrolled, removed: Vec::new() }).await?;
             for ((name, key), contacts) in invited.iter().zip(draws.iter().cycle()) {
-                hand_out(name, Invitation::new(key, network.clone(), contacts.clone()))?;
+                hand_out(name, Invitation::new(key, network.abridged(), contacts.clone()))?;
             }
         }
         Ok(())

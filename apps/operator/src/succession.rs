@@ -11,6 +11,7 @@ use anyhow::{Context, ensure};
 use tokio::time::sleep;
 
 use crate::folder::in_use;
+use crate::history::History;
 use crate::session::Denied;
 use crate::{Folder, Session};
 
@@ -20,7 +21,13 @@ const SIGNING_TIME: Duration = Duration::from_secs(30);
 impl Session {
     /// One order names the successor and signs the editors and their spares again, so of two rival changes one is refused
     /// whole. It may be repeated. It fails as [`Denied`] if the directory obeys neither key.
-    pub(crate) async fn name_successor(&self, successor: &Identity, keys: NewKeys) -> anyhow::Result<()> {
+    ///
+    /// Returns the keys as the directory has them, since an earlier try may have named another last day.
+    pub(crate) async fn name_successor(
+        &self,
+        successor: &Identity,
+        keys: NewKeys,
+    ) -> anyhow::Result<(NewKeys, History)> {
         let operator = self.folder.home().identity()?;
         let order = async || {
             let (view, ledger) = self.read_and_record().await?;
@@ -40,7 +47,9 @@ impl Session {
             }
         }
         let folder = Folder::open(self.folder.home().path())?;
-        Self::with_key(folder, successor)?.read_and_record().await.map(drop)
+        let (view, ledger) = Self::with_key(folder, successor)?.read_and_record().await?;
+        let named = view.roster.get(&successor.public()).and_then(Member::as_succession).context(HALF_CHANGED)?;
+        Ok((named.keys, History { successions: view.roster.successions(), orders: ledger.done }))
     }
 
     /// Gives the replicas the directory's new key, and waits for a snapshot that it has signed. Her list of disowned anchors
@@ -66,7 +75,7 @@ impl Session {
         let (in_force, named) = (self.registers().await?.set, self.folder.network.witnesses.as_ref());
         let named = named.context("network.toml names no witnesses")?;
         ensure!(
-            (named.founded, named.generation) <= (in_force.founded, in_force.generation),
+            named.age() <= in_force.age(),
             BadInput::new(
                 "a change of the witnesses waits: start the new ones, or give it up, and then run this again"
             )

@@ -185,15 +185,17 @@ impl Locked {
         let housed = self.network.witnesses.iter().chain([set]).flat_map(|it| it.members.iter().chain(&it.previous));
         self.record(|orders| orders.gone.extend(housed.map(|old| old.key).filter(|key| !set.has(key))))?;
         if self.network.witnesses.as_ref() != Some(set) || self.awaits(set) {
-            self.publish(|network| network.witnesses = Some(set.clone().knowing(set.generation)))?;
+            // A witness's copy may be signed by a key that has since been retired.
+            let named = self.network.witnesses.iter().find(|own| *own == set).unwrap_or(set).clone();
+            self.publish(|network| network.witnesses = Some(named.knowing(set.generation)))?;
         }
         self.settle()
     }
 
     /// The same, unless `network.toml` names a change that is still to come.
     fn catch_up_with(&mut self, in_force: &WitnessSet) -> anyhow::Result<()> {
-        let age = |set: &WitnessSet| (set.founded, set.generation);
-        if self.network.witnesses.as_ref().map(age) <= Some(age(in_force)) { self.take_up(in_force) } else { Ok(()) }
+        let named = self.network.witnesses.as_ref().map(WitnessSet::age);
+        if named <= Some(in_force.age()) { self.take_up(in_force) } else { Ok(()) }
     }
 }
 

@@ -135,7 +135,7 @@ impl Cover {
         let Statement { sender, story, .. } = &self.contents.statement;
         let Heading::Item(heading) = &self.heading else { return Err(Unopened::Forged) };
         let own_label = Label { kind: Kind::Item, id: self.contents.id(), shelf: Shelf::of_story(story) };
-        let masthead = heading.masthead.verify(&network.following(&self.successions), sender, story);
+        let masthead = heading.masthead.verify(&network.with_history(&self.successions), sender, story);
         let masthead = masthead.filter(|it| it.keys() == self.recipients && own_label == *label);
         Ok((heading, masthead.ok_or(Unopened::Forged)?))
     }
@@ -145,7 +145,7 @@ impl Cover {
         let Statement { sender, story, .. } = &self.contents.statement;
         let Heading::Reply(heading) = &self.heading else { return Err(Unopened::Forged) };
         let holds = heading.editor.key == *sender
-            && heading.editor.is_for(story, &network.following(&self.successions))
+            && heading.editor.is_for(story, &network.with_history(&self.successions))
             && self.contents.id() == id;
         holds.then_some(heading).ok_or(Unopened::Forged)
     }

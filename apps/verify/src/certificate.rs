@@ -148,7 +148,7 @@ impl Certificate {
             LogsWord::Released(signed) => signed.verify(network).filter(|_| statement.origin.is_none()),
         };
         let word = signed_in(network).ok_or(Uncertified::NotTheLogs)?;
-        let is_by_retired_key = !network.retired.is_empty() && signed_in(&network.unretired()).is_none();
+        let is_by_retired_key = network.has_retired_keys() && signed_in(&network.unretired()).is_none();
         let latest_day = word.given_on.max(word.first_day).max(word.last_day);
         if is_by_retired_key && signed_in(&network.as_on(latest_day)).is_none() {
             return Err(Uncertified::Retired);

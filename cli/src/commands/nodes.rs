@@ -38,7 +38,9 @@ const ENDPOINT_REUSED_BYTES: i32 = 1 << 20;
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Directory { home, create: true } => alibi_directory::create(&own_home(home)?)?,
-        Command::Directory { home, create: false } => alibi_directory::run(&own_home(home)?)?,
+        Command::Directory { home, create: false } => {
+            alibi_directory::run(&own_home(home)?, alibi_log::limit_bookmark)?
+        }
         Command::Witness { home } => alibi_witness::run(&own_home(home)?)?,
         Command::Endpoint { home } => {
             alibi_net::memory::return_freed(ENDPOINT_REUSED_BYTES);

@@ -439,13 +439,13 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn tell_of_keys(changed: Changed) {
+fn tell_of_keys(changed: Changed, last_day: alibi_records::receipts::Day) {
     if changed == Changed::Resumed {
         println!("This finished a change of keys that was cut short, and made no second one.");
     }
     println!("Copy this folder somewhere safe now: older copies of it can no longer give orders.");
     println!("Copy network.toml and signing.key from each node's home to its host, and restart them in turn.");
-    println!("Do that by the end of tomorrow, UTC: the log's retired key vouches for nothing later.");
+    println!("Do that by the end of {last_day}, UTC: the log's retired key vouches for nothing later.");
     println!("Older copies still have each node's own key. `alibi status` names the nodes to replace.");
     if changed == Changed::TakenOver {
         println!(

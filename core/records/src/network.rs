@@ -95,8 +95,34 @@ impl Network {
     }
 
     /// The last day for which this key of the log's vouches. `None` if it is not retired.
+    ///
+    /// A succession lists its key twice, and retires all before it. An invitation tells of no last day.
     pub fn last_day_of(&self, key: &PublicKey) -> Option<Day> {
-        self.retired.iter().find(|it| it.key == *key).map(|it| it.last_day)
+        let is_succeeded = matches!(in_force(&self.log_keys), [one, two] if one == two && one != key);
+        let listed = self.retired.iter().find(|it| it.key == *key).map(|it| it.last_day);
+        listed.or((is_succeeded && self.log_keys.contains(key)).then_some(Day(u16::MAX)))
+    }
+
+    pub fn has_retired_keys(&self) -> bool {
+        self.log_keys.iter().any(|key| self.last_day_of(key).is_some())
+    }
+
+    /// Without the past, which a newcomer does not need.
+    ///
+    /// The directory's first key names the network, and the log may still sign with its key before the last.
+    pub fn abridged(&self) -> Self {
+        let with_those_in_force = |keys: &[PublicKey], earlier: fn(&[PublicKey]) -> Option<&PublicKey>| {
+            let (past, present) = keys.split_at(keys.len() - in_force(keys).len());
+            Vec::from_iter(earlier(past).into_iter().chain(present).copied())
+        };
+        Self {
+            operator_keys: Vec::from_iter(self.operator_keys.last().copied()),
+            snapshot_keys: with_those_in_force(&self.snapshot_keys, <[_]>::first),
+            log_keys: with_those_in_force(&self.log_keys, |past| in_force(past).first()),
+            witnesses: None,
+            retired: Vec::new(),
+            ..self.clone()
+        }
     }
 
     /// Without the log's retired keys.

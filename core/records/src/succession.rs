@@ -2,7 +2,8 @@
 //!
 //! Only the last key in `network.toml` is obeyed. The key before it names it in a *succession*, which the directory keeps in
 //! its roster. So whoever has an older file follows the successions from the last key that she knows. A file that is handed
-//! out needs none, and overrules any that start from an earlier key.
+//! out needs none, and overrules any that start from an earlier key. The keys that those name may have been in use all the
+//! same, so they count as retired ones.
 //!
 //! A succession names new keys for the directory and the log too. Spares would not do, since every copy of her folder has those.
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::receipts::Day;
 use crate::roster::{Member, Role};
+use crate::witness::WitnessSet;
 use crate::{Network, Retired};
 
 const PURPOSE: &str = "alibi operator's successor 1";
@@ -38,15 +40,19 @@ impl Succession {
     /// Those that lead on from this key of the operator's, in their order, each signed by the key before.
     pub fn chain(first: PublicKey, all: &[Self]) -> Vec<Self> {
         let mut chain = Vec::<Self>::new();
-        while let Some(next) = all.iter().find(|Self { from, to, keys, signature }| {
-            *from == chain.last().map_or(first, |last| last.to)
-                && to != from
-                && chain.iter().all(|earlier| earlier.from != *to)
-                && from.verifies(PURPOSE, &codec::encode(&(to, keys)), signature)
+        while let Some(next) = all.iter().find(|it| {
+            it.from == chain.last().map_or(first, |last| last.to)
+                && it.to != it.from
+                && chain.iter().all(|earlier| earlier.from != it.to)
+                && it.is_signed()
         }) {
             chain.push(*next);
         }
         chain
+    }
+
+    fn is_signed(&self) -> bool {
+        self.from.verifies(PURPOSE, &codec::encode(&(self.to, self.keys)), &self.signature)
     }
 }
 
@@ -77,7 +83,8 @@ impl Member {
 impl Network {
     /// Lists the new keys, and retires all the others.
     pub fn succeed(&mut self, operator: PublicKey, keys: NewKeys) {
-        let retired = |&key| Retired { key, last_day: self.last_day_of(&key).unwrap_or(keys.last_day) };
+        let listed = |key| self.retired.iter().copied().find(|it| it.key == key);
+        let retired = |&key| listed(key).unwrap_or(Retired { key, last_day: keys.last_day });
         self.retired = BTreeSet::from_iter(&self.log_keys).into_iter().map(retired).collect();
         self.operator_keys.push(operator);
         // The key in use is the last but one. It stands in the spare's place too.
@@ -93,14 +100,42 @@ impl Network {
         network
     }
 
-    /// Writes its keys into this home's `network.toml`, if they have succeeded those.
+    /// The same, with those of the successions that were overruled among its retired keys. For whatever was signed in the past.
+    ///
+    /// Whoever can sign such a succession has retired keys of each kind already.
+    pub fn with_history(&self, successions: &[Succession]) -> Self {
+        let mut network = self.following(successions);
+        let Some(last_day) = network.retired.iter().map(|it| it.last_day).max() else { return network };
+        while let Some(Succession { to, keys, .. }) = successions.iter().find(|it| {
+            let (listed, present) = (&network.operator_keys, network.operator_keys.last());
+            listed.contains(&it.from) && present != Some(&it.from) && !listed.contains(&it.to) && it.is_signed()
+        }) {
+            if !network.log_keys.contains(&keys.log) {
+                network.retired.push(Retired { key: keys.log, last_day });
+            }
+            list_as_earlier(&mut network.operator_keys, &[*to]);
+            list_as_earlier(&mut network.snapshot_keys, &[keys.directory; 2]);
+            list_as_earlier(&mut network.log_keys, &[keys.log; 2]);
+        }
+        network
+    }
+
+    /// Writes its keys into this home's `network.toml`, if it has all of those and more.
+    ///
+    /// Newer witnesses go with them, since her file will no longer believe the key that named those.
     pub fn keep_keys_in(&self, home: &Home) -> io::Result<()> {
         let file = Self::of(home).map_err(io::Error::other)?;
-        let Self { operator_keys, snapshot_keys, log_keys, retired, .. } = self.clone();
-        if operator_keys.len() <= file.operator_keys.len() || !operator_keys.starts_with(&file.operator_keys) {
+        let Self { operator_keys, snapshot_keys, log_keys, retired, witnesses, .. } = self.clone();
+        let Some((present, earlier)) = operator_keys.split_last() else { return Ok(()) };
+        if operator_keys.len() <= file.operator_keys.len()
+            || !file.operator_keys.iter().all(|key| operator_keys.contains(key))
+            || file.operator_keys.contains(present) && file.operator_keys.last().is_some_and(|it| earlier.contains(it))
+        {
             return Ok(());
         }
-        files::write_toml(&home.network_path(), &Self { operator_keys, snapshot_keys, log_keys, retired, ..file })
+        let witnesses = [witnesses, file.witnesses.clone()].into_iter().flatten().max_by_key(WitnessSet::age);
+        let kept = Self { operator_keys, snapshot_keys, log_keys, retired, witnesses, ..file };
+        files::write_toml(&home.network_path(), &kept)
     }
 
     /// The same with none of her retired keys, for whatever claims to hold now.
@@ -108,6 +143,14 @@ impl Network {
         let mut network = self.following(successions);
         network.operator_keys = Vec::from_iter(network.operator_keys.pop());
         network
+    }
+}
+
+/// Puts them before as many that are in force, unless the list has them.
+fn list_as_earlier(listed: &mut Vec<PublicKey>, keys: &[PublicKey]) {
+    if !keys.iter().any(|key| listed.contains(key)) {
+        let place = listed.len().saturating_sub(keys.len());
+        listed.splice(place..place, keys.iter().copied());
     }
 }
 
@@ -151,5 +194,18 @@ mod tests {
         let forged = Succession { from: second.public(), ..of(&first, &rival) };
         let swapped = Succession { keys: keys_of(&rival), ..of(&second, &third) };
         assert_eq!(handed_out.following(&[of(&first, &rival), forged, swapped, of(&second, &first)]), handed_out);
+
+        assert_eq!(handed_out.with_history(&[forged, swapped, of(&second, &first)]), handed_out);
+        let whole = handed_out.with_history(&[of(&rival, &third), of(&first, &rival)]);
+        assert_eq!(whole.operator_keys, [&first, &rival, &third, &second].map(Identity::public));
+        assert_eq!(whole.unretired().log_keys, handed_out.unretired().log_keys);
+        assert_eq!(whole.snapshot_keys_in_force(), handed_out.snapshot_keys_in_force());
+        assert_eq!(whole.last_day_of(&keys_of(&third).log), Some(Day(2)));
+        let usurping = Member::successor(&first, rival.public(), keys_of(&second)).as_succession().unwrap();
+        assert_eq!(handed_out.with_history(&[usurping]).last_day_of(&keys_of(&second).log), None);
+
+        let invited = followed.abridged();
+        assert_eq!((invited.operator_keys.len(), invited.snapshot_keys.len(), invited.log_keys.len()), (1, 3, 3));
+        assert_eq!(invited.unretired().log_keys, followed.unretired().log_keys);
     }
 }

@@ -43,7 +43,7 @@ impl Witnesses {
                 let home = home.clone();
                 if let Ok(Ok(Network { witnesses: Some(set), .. })) = spawn_blocking(move || Network::of(&home)).await {
                     let is_news = std::mem::replace(&mut founded, set.founded) != set.founded;
-                    if is_news { sets.lock().take(set) } else { sets.lock().learn(set) }
+                    if is_news { sets.lock().take(set) } else { sets.lock().read(set) }
                 }
                 sleep(REREAD_EVERY).await;
             }

@@ -38,14 +38,22 @@ impl Sets {
 
     /// Takes a set that is newer.
     pub fn learn(&mut self, set: WitnessSet) {
-        if (set.founded, set.generation, set.served()) > (self.newest.founded, self.newest.generation, self.served) {
+        if set.is_news_beside(&self.to_hand_on()) {
             *self = Self::new(set);
         }
     }
 
+    /// The same for the set of its `network.toml`, whose copy has the signature of the operator's present key.
+    pub fn read(&mut self, set: WitnessSet) {
+        if set == self.newest {
+            self.newest = set.clone();
+        }
+        self.learn(set);
+    }
+
     /// Takes the set of a `network.toml` that has just been handed out, which may take back a founding.
     pub fn take(&mut self, set: WitnessSet) {
-        if set.founded == self.newest.founded { self.learn(set) } else { *self = Self::new(set) }
+        if set.founded == self.newest.founded { self.read(set) } else { *self = Self::new(set) }
     }
 
     /// A witness is known by its key, and does not lie.
@@ -53,7 +61,9 @@ impl Sets {
         let Standing { set, .. } = standing;
         if set.founded == self.newest.founded {
             self.served = self.served.max(if standing.serves() { set.generation } else { 0 });
-            if set.generation > self.newest.generation || standing.serves() && set.generation == self.newest.generation
+            // Its copy of the same set may be signed by a key that has since been retired.
+            if set.age() > self.newest.age()
+                || standing.serves() && set.age() == self.newest.age() && *set != self.newest
             {
                 self.newest = set.clone();
             }

@@ -39,7 +39,7 @@ impl Registers {
     /// A set that was founded later has none of the old members, so this witness then never serves again.
     pub fn seal(&mut self, set: WitnessSet, network: &Network) {
         let Standing { set: own, copied } = &mut self.standing;
-        if (set.founded, set.generation) > (own.founded, own.generation) && set.is_named_by(network) {
+        if set.age() > own.age() && set.is_named_by(network) {
             *copied = copied.filter(|_| set.founded == own.founded);
             *own = set;
         }

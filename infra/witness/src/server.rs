@@ -223,7 +223,7 @@ impl Witness {
     }
 
     fn may_follow(&self, own: &WitnessSet, set: &WitnessSet) -> bool {
-        set.founded == own.founded && set.generation >= own.generation && set.is_named_by(&self.network.read())
+        set.founded == own.founded && set.age() >= own.age() && set.is_named_by(&self.network.read())
     }
 
     async fn standing(&self) -> Result<Standing, Error> {

@@ -10,6 +10,7 @@ pub(crate) mod keeper;
 use std::collections::{BTreeMap, BTreeSet};
 
 use alibi_base::{Identity, PublicKey, Signature, codec};
+use alibi_records::Network;
 use alibi_records::receipts::Day;
 use alibi_records::roster::{Role, Roster};
 use alibi_replica::Unavailable;
@@ -33,11 +34,14 @@ impl Deposit {
         log_key.sign(PURPOSE, &codec::encode(&(shard, endpoint, bookmark)))
     }
 
-    fn is_signed(&self, endpoint: PublicKey, log_keys: &[PublicKey]) -> bool {
+    fn signer<'a>(&self, endpoint: PublicKey, log_keys: &'a [PublicKey]) -> Option<&'a PublicKey> {
         let text = codec::encode(&(self.shard, endpoint, &self.bookmark));
-        log_keys.iter().any(|key| key.verifies(PURPOSE, &text, &self.signature))
+        log_keys.iter().rfind(|key| key.verifies(PURPOSE, &text, &self.signature))
     }
 }
+
+/// The log's way to make a bookmark speak of no later day. `None` for what is no bookmark.
+pub type Limit = fn(&[u8], Day) -> Option<Vec<u8>>;
 
 /// From an endpoint that the directory refuses.
 #[derive(Serialize, Deserialize)]
@@ -148,18 +152,30 @@ impl Bureaus {
     }
 
     /// What this call shows, if anything. An enrolled endpoint is asked before each audit.
-    pub(crate) fn left(&self, caller: PublicKey, call: Leave, roster: &Roster, log_keys: &[PublicKey]) -> Option<Fact> {
+    ///
+    /// Whoever has a retired key can sign any bookmark. So that counts only from an endpoint that has yet to be heard.
+    pub(crate) fn left(
+        &self,
+        caller: PublicKey,
+        call: Leave,
+        roster: &Roster,
+        network: &Network,
+        limit: Limit,
+    ) -> Option<Fact> {
         match call {
             _ if roster.is_node(&caller) => None,
             Leave::Done => self.endpoints().get(&caller).map(|(stint, _)| Fact::Heard(*stint)),
             Leave::Bookmark(deposit) => {
                 let alike = self.deposits().filter(|old| (old.shard, old.endpoint) == (deposit.shard, caller));
-                let may_keep = deposit.is_signed(caller, log_keys) && alike.count() < MOST_DEPOSITS;
-                may_keep.then_some(Fact::Deposit(Kept {
-                    shard: deposit.shard,
-                    endpoint: caller,
-                    bookmark: deposit.bookmark,
-                }))
+                let signer = deposit.signer(caller, &network.log_keys).filter(|_| alike.count() < MOST_DEPOSITS)?;
+                let is_owed = || self.endpoints().get(&caller).is_some_and(|it| !self.0.contains(&Fact::Heard(it.0)));
+                let kept = |bookmark| Fact::Deposit(Kept { shard: deposit.shard, endpoint: caller, bookmark });
+                match network.last_day_of(signer) {
+                    None => Some(kept(deposit.bookmark.clone())),
+                    Some(last) => {
+                        limit(&deposit.bookmark, last).map(kept).filter(|it| is_owed() || self.0.contains(it))
+                    }
+                }
             }
         }
     }
@@ -207,12 +223,41 @@ pub(crate) mod tests {
         Deposit { shard, bookmark: bookmark.into(), signature: Deposit::sign(shard, OLD, bookmark, key) }
     }
 
+    pub(super) fn network(log_keys: &[&Identity]) -> Network {
+        let (name, [operator_keys, snapshot_keys], directory, witnesses, retired) = Default::default();
+        let log_keys = log_keys.iter().map(|key| key.public()).collect();
+        Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory, witnesses, retired }
+    }
+
+    /// Here a bookmark is a list of days.
+    pub(super) fn limit(days: &[u8], last: Day) -> Option<Vec<u8>> {
+        Some(days.iter().map(|day| last.0.min((*day).into()) as u8).collect())
+    }
+
+    #[test]
+    fn a_retired_keys_deposit_counts_up_to_its_last_day_and_only_from_an_endpoint_that_is_yet_to_be_heard() {
+        let (key, nobody, mut bureaus) = (Identity::generate(), Roster::default(), Bureaus::default());
+        let mut network = network(&[&key]);
+        network.succeed(NEW, alibi_records::succession::NewKeys { directory: NEW, log: NEW, last_day: Day(5) });
+        let left = |bureaus: &Bureaus, days: &[u8]| {
+            bureaus.left(OLD, Leave::Bookmark(deposit(0, days, &key)), &nobody, &network, limit)
+        };
+        assert_eq!(left(&bureaus, &[4, 9]), None);
+        bureaus.follow(&roster([endpoint(OLD, "paris")]), Day(1));
+        bureaus.0.extend(left(&bureaus, &[4, 9]));
+        assert_eq!(bureaus.former(0, &nobody).bookmarks, [(0, vec![4, 5])]);
+        bureaus.0.extend(bureaus.left(OLD, Leave::Done, &nobody, &network, limit));
+        assert!(left(&bureaus, &[4, 9]).is_some() && left(&bureaus, &[3]).is_none());
+    }
+
     #[test]
     fn a_deposit_holds_only_as_the_log_gave_it() {
         let key = Identity::generate();
         let sound = || deposit(0, b"one", &key);
         let is_taken = |caller, deposit| {
-            Bureaus::default().left(caller, Leave::Bookmark(deposit), &Roster::default(), &[key.public()]).is_some()
+            Bureaus::default()
+                .left(caller, Leave::Bookmark(deposit), &Roster::default(), &network(&[&key]), limit)
+                .is_some()
         };
         assert!(is_taken(OLD, sound()) && !is_taken(NEW, sound()));
         assert!(!is_taken(OLD, Deposit { shard: 1, ..sound() }));
@@ -228,7 +273,7 @@ pub(crate) mod tests {
             roster([(NEW, 0), (OTHER, 1)].map(|(key, shard)| Member { key, name: "log".into(), role: role(shard) }));
         for shard in [0u8, 0, 1, 2] {
             let call = Leave::Bookmark(deposit(shard.into(), &[shard], &key));
-            bureaus.0.extend(bureaus.left(OLD, call, &roster, &[key.public()]));
+            bureaus.0.extend(bureaus.left(OLD, call, &roster, &network(&[&key]), limit));
         }
         assert_eq!(bureaus.former(0, &roster).bookmarks, [(0, vec![0]), (2, vec![2])]);
     }
@@ -238,11 +283,14 @@ pub(crate) mod tests {
         let (with, without, mut bureaus) = (roster([endpoint(OLD, "paris")]), Roster::default(), Bureaus::default());
         for day in [Day(5), Day(9)] {
             bureaus.follow(&with, Day(1));
-            assert_eq!((bureaus.former(0, &with).unheard, bureaus.left(OLD, Leave::Done, &with, &[])), (vec![], None));
+            assert_eq!(
+                (bureaus.former(0, &with).unheard, bureaus.left(OLD, Leave::Done, &with, &network(&[]), limit)),
+                (vec![], None)
+            );
             assert_eq!(bureaus.former(0, &without).unheard, [("paris".into(), None)]);
             [day, Day(20)].into_iter().for_each(|today| bureaus.follow(&without, today));
             assert_eq!(bureaus.former(0, &without).unheard, [("paris".into(), Some(day))]);
-            bureaus.0.extend(bureaus.left(OLD, Leave::Done, &without, &[]));
+            bureaus.0.extend(bureaus.left(OLD, Leave::Done, &without, &network(&[]), limit));
             assert_eq!(bureaus.former(0, &without).unheard, []);
         }
     }

@@ -1,7 +1,8 @@
-//! How the operator finds out, while the directory is down, that her folder has missed a change of keys.
+//! How the operator finds out, while the directory is down or refuses her, that her folder has missed a change of keys.
 
 use alibi_base::PublicKey;
 use alibi_records::Network;
+use alibi_records::succession::Succession;
 use alibi_rpc::{Call, Node};
 use serde::{Deserialize, Serialize};
 
@@ -22,5 +23,22 @@ impl ListedKeys {
             move |key| operators.contains(key) || is_later(key),
             move |_, ListedKeys| std::future::ready(keys.clone()),
         );
+    }
+}
+
+/// From an operator, past or present, to a replica of any group: all that it has heard of. They are public, and signed.
+#[derive(Serialize, Deserialize)]
+pub struct Successions;
+
+impl Call for Successions {
+    const NAME: &'static str = "network.successions";
+    const MAX_REPLY: usize = 1 << 20;
+    type Reply = Vec<Succession>;
+}
+
+impl Successions {
+    pub fn serve(node: &Node, network: &Network, known: impl Fn() -> Vec<Succession> + Send + Sync + 'static) {
+        let operators = network.operator_keys.clone();
+        node.serve(move |key| operators.contains(key), move |_, Successions| std::future::ready(known()));
     }
 }

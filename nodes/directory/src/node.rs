@@ -15,9 +15,9 @@ use std::time::{Duration, Instant};
 use alibi_base::{BadInput, Home, PublicKey};
 use alibi_onion::NodeKeys;
 use alibi_onion::survey::Bond;
+use alibi_records::Network;
 use alibi_records::keyholders::Keyring;
 use alibi_records::roster::{Member, Role, Roster};
-use alibi_records::{Network, in_force};
 use alibi_replica::{Group, GroupName, Options, Replica, Unavailable, Witnesses, Writer};
 use alibi_rpc::{Call, Error, Node};
 use serde::{Deserialize, Serialize};
@@ -40,7 +40,7 @@ use crate::ledger::Order;
 use crate::reads::Reads;
 use crate::registry::{self, Reminder};
 use crate::state::{Command, State};
-use crate::{ListedKeys, inheriting};
+use crate::{ListedKeys, Successions, inheriting};
 
 /// The least time between snapshots.
 pub const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
@@ -80,7 +80,7 @@ pub fn create(home: &Home) -> anyhow::Result<()> {
 }
 
 /// Runs a replica until the process ends.
-pub fn run(home: &Home) -> anyhow::Result<()> {
+pub fn run(home: &Home, limit: crate::Limit) -> anyhow::Result<()> {
     let (Config { tcp_443, founders }, network) = (home.config()?, Network::of(home)?);
     let (identity, signing_key) = (home.identity()?, home.signing_key()?);
     let own = network.directory.iter().find(|replica| replica.key == identity.public());
@@ -98,6 +98,9 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
         let options = Options { data: home.data(), members, operator, group, witnesses: witnesses.clone(), signer };
         let replica = Replica::<State>::start(&node, options, ()).await?;
         ListedKeys::serve(&node, &network, |_| false);
+        let own_state = replica.clone();
+        let known = move || own_state.unchecked(|state| state.view.roster.successions()).unwrap_or_default();
+        Successions::serve(&node, &network, known);
         let bureaus = Keeper::new(&replica, witnesses.clone(), writer);
         bureaus.serve(&node);
         let group = Group::new(&node, &network.directory_peers());
@@ -117,6 +120,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             keys: NodeKeys::new(&identity, &mut rand::rng()),
             allowances,
             signer: Signer::of(home)?.into(),
+            limit,
         };
         server.serve_all();
         gateway::open(&server, &identity, own, witnesses, tcp_443).await;
@@ -182,6 +186,7 @@ struct Server {
     keys: NodeKeys,
     allowances: Arc<parking_lot::Mutex<Allowances>>,
     signer: Arc<Signer>,
+    limit: crate::Limit,
 }
 
 /// Whom a call is for. The operator may make any.
@@ -377,7 +382,7 @@ impl Server {
             |_| true,
             move |caller, call| {
                 let server = server.clone();
-                async move { server.bureaus.leave(caller, call, in_force(&server.network.log_keys)).await }
+                async move { server.bureaus.leave(caller, call, &server.keys(), server.limit).await }
             },
         );
         self.serve(Callers::Shards, |server, _, GetFormer(shard)| async move { server.bureaus.former(shard).await });

@@ -2,6 +2,7 @@
 
 use alibi_base::{Identity, PublicKey, Signature, codec};
 use alibi_directory::Deposit;
+use alibi_records::receipts::Day;
 use alibi_records::receipts::tree::TreeHead;
 use alibi_records::witness::Epoch;
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,15 @@ impl Bookmark {
         let signature = self.signature.take()?;
         Some(Deposit { shard, bookmark: codec::encode(&self), signature })
     }
+}
+
+/// A deposited bookmark, with each later day put back to this one.
+pub fn limit_bookmark(bytes: &[u8], last: Day) -> Option<Vec<u8>> {
+    let mut bookmark: Bookmark = codec::decode(bytes).ok()?;
+    for span in &mut bookmark.head.spans {
+        (span.first, span.last) = (span.first.min(last), span.last.min(last));
+    }
+    Some(codec::encode(&bookmark))
 }
 
 impl Head {

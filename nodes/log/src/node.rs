@@ -100,6 +100,7 @@ impl Server {
         let operator =
             Network::of(home)?.operator_keys.pop().ok_or(BadInput::new("network.toml lists no operator key"))?;
         let (network, identity, mut early) = (Network::of(home)?, home.identity()?, None);
+        let signing_keys = crate::signing_keys::keep(home, &signing_key, &network);
         let (caller, key) = (crate::shards::caller(&network, &identity)?, identity.public());
         let directory = Follower::of_home(&caller, &network, home)?;
         tracing::info!(%key, "waiting for the directory to list this key as a log replica");
@@ -115,6 +116,7 @@ impl Server {
             }
         };
         let node = early.filter(|(bound, _)| *bound == own).map_or_else(|| bind(home, own), |(_, node)| Ok(node))?;
+        crate::signing_keys::serve(&node, &network, &directory, &signing_keys);
         let (witnesses, group) = (Witnesses::new(&node, &network)?.following(home), GroupName::Shard(shard));
         let (data, signer) = (home.data(), signing_key.clone());
         let options = Options { data, members, operator, group, witnesses: witnesses.clone(), signer };

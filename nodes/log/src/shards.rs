@@ -59,7 +59,7 @@ impl Shards {
         identity: &Identity,
         patience: Duration,
     ) -> anyhow::Result<Self> {
-        let (node, mut network) = (roaming_caller(network, identity)?, network.clone());
+        let (node, file, mut network) = (roaming_caller(network, identity)?, network, network.clone());
         let mut has_asked_again = false;
         loop {
             let told_by_a_shard = async {
@@ -67,7 +67,7 @@ impl Shards {
                 let listed =
                     listed_shards(&node, &Group::new(&node, &network.directory_peers()), BTreeMap::new()).await;
                 let (shards, successions) = listed.ok()?;
-                newer_witnesses(&shards, &network.following(&successions), None).await
+                newer_witnesses(&shards, file, &network.following(&successions), None).await
             };
             let reading = tokio::select! {
                 reading = read_registers(&node, &network, patience) => reading,
@@ -84,8 +84,8 @@ impl Shards {
                 Err(why) => return reading.and(Err(why)),
                 Ok(listed) => listed,
             };
-            network = network.following(&successions);
-            match newer_witnesses(&shards, &network, reading.as_ref().ok()).await {
+            network = network.with_history(&successions);
+            match newer_witnesses(&shards, file, &network, reading.as_ref().ok()).await {
                 Some(set) => network.witnesses = Some(set),
                 // They may have come back with the directory, while she waited for that.
                 None if reading.is_err() && !std::mem::replace(&mut has_asked_again, true) => {}
@@ -130,7 +130,8 @@ impl Shards {
 
     /// Writes those into her file, so that it verifies what she is given from now on.
     pub fn keep_keys(&self, home: &Home) -> anyhow::Result<()> {
-        (self.network.keep_keys_in(home))
+        let witnesses = Some(self.witnesses.clone().knowing(self.witnesses.generation));
+        (Network { witnesses, ..self.network.clone() }.keep_keys_in(home))
             .with_context(|| format!("cannot write the network's new keys to {}", home.network_path().display()))
     }
 
@@ -168,16 +169,18 @@ async fn read_registers(node: &Node, network: &Network, patience: Duration) -> a
 }
 
 /// A set that a shard tells of need not be in force yet, so each is tried only once.
+///
+/// Until the shard has been handed the new keys, it tells of one that her `file`'s last key has signed.
 async fn newer_witnesses(
     shards: &[(Group, Option<Held>)],
+    file: &Network,
     network: &Network,
     read: Option<&Reading>,
 ) -> Option<WitnessSet> {
-    let age = |set: &WitnessSet| (set.founded, set.generation, set.served());
-    let in_force = read.map(|Reading { set, .. }| (set.founded, set.generation, set.generation));
+    let in_force = read.map(|Reading { set, .. }| set.clone().knowing(set.generation));
     let told = shards.first()?.0.call_soonest(&GetWitnesses, WITNESS_TIME).await.ok()?;
-    let is_newer = in_force.max(network.witnesses.as_ref().map(age)) < Some(age(&told));
-    (is_newer && told.is_named_by(network)).then_some(told)
+    let is_newer = in_force.iter().chain(&network.witnesses).all(|known| told.is_news_beside(known));
+    (is_newer && (told.is_named_by(network) || told.is_named_by(file))).then_some(told)
 }
 
 async fn listed_shards(

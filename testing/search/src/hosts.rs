@@ -131,7 +131,7 @@ impl Host {
         let held = alive.clone();
         let program = move || {
             let ended = match role {
-                Role::Directory => alibi_directory::run(&home),
+                Role::Directory => alibi_directory::run(&home, alibi_log::limit_bookmark),
                 Role::Log | Role::SecondLog => alibi_log::run(&home),
                 _ => alibi_witness::run(&home),
             };

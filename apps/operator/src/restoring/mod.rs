@@ -79,6 +79,7 @@ impl Session {
         let _still = hold_still(&asked.source)?;
         let registers = self.registers().await?.groups();
         let is_current = self.learn_of_voters(&registers).await?;
+        self.gather_log_keys().await?;
         let (groups, (mut copies, is_backup)) = (self.folder.groups()?, self.folder.copies_in(asked, &registers)?);
         self.folder.check_seal(&asked.source, asked.trust_retired)?.into_iter().for_each(&tell);
         for name in &asked.groups {

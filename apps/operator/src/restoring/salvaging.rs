@@ -28,6 +28,7 @@ impl Retention<'_> {
         mut tell: impl FnMut(String),
     ) -> anyhow::Result<()> {
         let _still = hold_still(source)?;
+        self.session.gather_log_keys().await?;
         self.session.folder.check_seal(source, trust_retired)?.into_iter().for_each(&mut tell);
         let (found, mut unread) = (self.salvage_from(source).await?, Vec::new());
         ensure!(!found.is_empty(), files::blame(source, "has no copy of a shard of the log"));

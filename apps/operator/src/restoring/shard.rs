@@ -2,7 +2,6 @@
 
 use std::path::Path;
 
-use alibi_base::Identity;
 use alibi_directory::retention::{Body, Entry, Ledger};
 use alibi_log::released::Hold;
 use alibi_log::{Plan, Restoring};
@@ -24,8 +23,7 @@ impl Folder {
     ) -> anyhow::Result<Plan> {
         let (orders, awaits_archive) = (self.orders()?, self.has_archive() && !without_archive);
         // The last is the spare.
-        let used = self.network.log_keys.iter().rev().skip(1);
-        let log_keys = Vec::from_iter(used.flat_map(|key| Identity::read(&self.key_path(key))));
+        let log_keys = self.secrets(self.network.log_keys.iter().rev().skip(1))?;
         let restoring = Restoring {
             source: Source::open(copy, &self.backup_keys()?)?,
             shard,

@@ -34,6 +34,8 @@ const CLOSED: &str = "it may have lost orders, and admits nobody: compare `alibi
                       repeat what it lacks, and run `alibi admin confirm-members`";
 const RETIRED: &str = "it signs with a retired key, which reporters refuse: copy network.toml and signing.key to its hosts \
                        and restart them, or run `alibi admin change-keys`";
+const UNLISTED: &str = "its network.toml lacks keys that another copy made, so what those signed does not verify: run `alibi \
+                        admin change-keys`";
 
 /// What the network is doing, and what needs the operator.
 #[derive(Default, Serialize)]
@@ -109,7 +111,7 @@ impl Session {
         let registers = self.registers().await;
         let orders = self.folder.orders().unwrap_or_default();
         let (leapt_to, extract) = (orders.leapt_to, self.read(orders).await?);
-        *folder_fault = self.keep(&extract, leapt_to).await.err();
+        *folder_fault = self.keep(&extract, leapt_to).await.and(self.gather_log_keys().await).err();
         let Extract { view, headcount, .. } = extract;
         let shards = log_groups(&view.roster);
         let standings = self.directory.standings().await?.into_iter().collect();
@@ -130,6 +132,9 @@ impl Session {
         let is_by = |keys| view.head.is_some_and(|head| head.verify(keys).is_ok());
         if !is_by(self.folder.network.snapshot_keys_in_force()) && is_by(&self.folder.network.snapshot_keys) {
             problems.push(Cause::KeyRetired.of("the directory", RETIRED));
+        }
+        if self.folder.network.with_history(&view.roster.successions()) != self.folder.network {
+            problems.push(Cause::KeyRetired.of("the operator's folder", UNLISTED));
         }
         let unsigned = newly_signed(&view.roster, &self.folder.home().identity()?).next().is_some();
         let mut notes = Vec::from_iter(

@@ -65,6 +65,11 @@ impl Checkpoint {
         signers.map(|key| network.last_day_of(key)).collect::<Option<Vec<_>>>()?.into_iter().max()
     }
 
+    /// Fails if its signers vouch for nothing of this day.
+    pub fn check_day(&self, network: &Network, day: Day) -> Result<(), Flaw> {
+        self.last_day(network).filter(|last| *last < day).map_or(Ok(()), |last| Err(Flaw::Retired(last)))
+    }
+
     /// The log's keys that are not retired, as a cosigner of this origin must be given them.
     pub fn verifier_keys(&self, network: &Network) -> Vec<String> {
         let mut keys = network.unretired().log_keys;

@@ -32,6 +32,9 @@ pub struct WitnessSet {
     took_over: Aside<bool>,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Age(Option<u64>, u64);
+
 /// What goes with a set, and is no part of it. So a set stays the same when a later key of the operator's signs it.
 #[derive(Debug, Clone, Copy, Default, Eq, Serialize, Deserialize)]
 struct Aside<T>(T);
@@ -94,6 +97,16 @@ impl WitnessSet {
 
     fn message(&self) -> Vec<u8> {
         codec::encode(&(self.founded, self.generation, &self.members, &self.previous))
+    }
+
+    /// Of two sets, the newer has the greater.
+    pub fn age(&self) -> Age {
+        Age(self.founded, self.generation)
+    }
+
+    /// Whether this one is newer, or else is known to have served where the other is not.
+    pub fn is_news_beside(&self, other: &Self) -> bool {
+        (self.age(), self.served()) > (other.age(), other.served())
     }
 
     /// The newest generation that is sure to have been in force.

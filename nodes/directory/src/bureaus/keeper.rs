@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use alibi_base::PublicKey;
+use alibi_records::Network;
 use alibi_records::receipts::Day;
 use alibi_replica::{Replica, Unavailable, Witnesses, Writer};
 use alibi_rpc::Node;
 use alibi_witness::{Reader, Topic};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::{Bureaus, Fact, Former, Leave, bureau_of};
+use super::{Bureaus, Fact, Former, Leave, Limit, bureau_of};
 use crate::calls::{AddMarks, GetAccounts};
 use crate::marks::{Accounts, Doubt, Note};
 use crate::state::{Command, State};
@@ -105,9 +106,15 @@ impl Keeper {
         self.read(|state, all| all.former(shard, &state.view.roster)).await
     }
 
-    pub async fn leave(&self, caller: PublicKey, call: Leave, log_keys: &[PublicKey]) -> Result<bool, Unavailable> {
+    pub async fn leave(
+        &self,
+        caller: PublicKey,
+        call: Leave,
+        network: &Network,
+        limit: Limit,
+    ) -> Result<bool, Unavailable> {
         let (bureaus, roster) = self.replica.local(|state| (state.bureaus.clone(), state.view.roster.clone()))?;
-        let Some(fact) = bureaus.left(caller, call, &roster, log_keys) else { return Ok(false) };
+        let Some(fact) = bureaus.left(caller, call, &roster, network, limit) else { return Ok(false) };
         if !bureaus.0.contains(&fact) {
             let is_bookmark = matches!(fact, Fact::Deposit(_));
             self.replica.leading()?;
@@ -153,6 +160,7 @@ mod tests {
     use super::*;
     use crate::bureaus::Kept;
     use crate::bureaus::tests::{deposit, endpoint};
+    use crate::bureaus::tests::{limit, network};
     use crate::head::Head;
     use crate::state::tests::{Lone, blank};
 
@@ -167,7 +175,7 @@ mod tests {
         keeper(&lone).bring_in_step().await.unwrap();
         for byte in 0..40 {
             let call = Leave::Bookmark(deposit(0, &[byte; 4000], &key));
-            assert_eq!(keeper(&lone).leave(PublicKey([1; 32]), call, &[key.public()]).await, Ok(true));
+            assert_eq!(keeper(&lone).leave(PublicKey([1; 32]), call, &network(&[&key]), limit).await, Ok(true));
         }
         assert_eq!(lone.replica.local(State::head).unwrap(), blank().0.head());
         let own = Writer::new(lone.witnesses.clone(), alibi_replica::GroupName::Directory, &lone.identity);
