@@ -32,6 +32,10 @@ pub fn avoiding(never: BTreeSet<Country>, saved: &Settings) -> Settings {
 pub async fn ask(reporter: &Reporter, never: BTreeSet<Country>, link: LastMile) -> anyhow::Result<Option<Forecast>> {
     let mut profile = reporter.profile(avoiding(never, &reporter.settings), None)?;
     let hers = std::mem::replace(&mut profile.bureaus, Bureaus::Any);
+    // The countries that she has ticked are more than a question, and those that she has unticked are still saved.
+    let mut bounds = profile.policy.clone();
+    reporter.settings.policy.iter().for_each(|saved| alibi_client::forbid_also(&mut bounds, saved));
+    profile.bounds = Some(bounds);
     let told = match Client::forecast(reporter, Profile { purpose: Purpose::Forecast(link), ..profile }).await {
         Err(why) if why.downcast_ref().is_some_and(Refusal::is_silence) => return Ok(None),
         told => told?,

@@ -89,10 +89,12 @@ struct Joining {
 async fn join(door: State, Json(asked): Json<Joining>) -> Answer<()> {
     blocking(move || {
         let mut invitation: Invitation = asked.invitation.parse()?;
+        let joined = door.office().ok().map(|office| office.reporter()).transpose()?;
         if asked.via_landmark {
-            invitation.contacts = alibi_client::find_hosts(&invitation.contacts, None, &(&invitation.network).into())?;
+            let hiding = joined.as_ref().and_then(|reporter| reporter.settings.hidden_from());
+            invitation.contacts = alibi_client::find_invited_hosts(&invitation, hiding.as_ref(), joined.as_ref())?;
         }
-        let key = door.office().ok().map(|office| office.reporter()).transpose()?.map(|reporter| reporter.identity);
+        let key = joined.map(|reporter| reporter.identity);
         alibi_client::join_with(door.home.clone(), key, &invitation, |saved| Ok(saved.clone()), |_| Ok(()))?;
         door.open(None)
     })

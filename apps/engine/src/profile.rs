@@ -23,6 +23,8 @@ pub struct Profile {
     pub contacts: Arc<Contacts>,
     /// All of it, waived or not.
     pub policy: Policy,
+    /// The regions in which she calls nobody and takes no relay, if they are not just the policy's. Nothing is proved of them.
+    pub bounds: Option<Policy>,
     /// What she lets be waived, if it cannot be proved.
     pub anyway: Consent,
     /// What is waived from the start. An item's tag stands for it, so such a session waives no more, and is refused instead.
@@ -85,8 +87,24 @@ impl Profile {
         (is_allowed && grown.parts() > waived.parts()).then_some(grown)
     }
 
+    /// Its regions say whom she may call or route through, whatever is waived.
+    pub fn bounds(&self) -> &Policy {
+        self.bounds.as_ref().unwrap_or(&self.policy)
+    }
+
+    /// The policy to plan for. What only her bounds forbid is [waived](Self::waived_in_plans) in it.
+    pub(crate) fn planned(&self) -> &Policy {
+        if matches!(self.purpose, Purpose::Forecast(_)) { &self.policy } else { self.bounds() }
+    }
+
+    pub(crate) fn waived_in_plans(&self, waived: &Waiver) -> Waiver {
+        let (planned, own) = (self.planned(), &self.policy);
+        let areas = own.areas.is_empty() && !planned.areas.is_empty();
+        waived.and(&Waiver { never: &planned.never - &own.never, areas, never_twice: false })
+    }
+
     pub fn hidden_from(&self) -> Hiding {
-        Hiding { policy: self.policy.clone(), yields: self.start_anywhere }
+        Hiding { policy: self.bounds().clone(), yields: self.start_anywhere }
     }
 }
 
@@ -122,6 +140,18 @@ impl Bureaus {
         match self {
             Self::Any => true,
             Self::Named(names) => names.iter().all(|name| known.contains(name)),
+        }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        matches!(self, Self::Named(names) if names.is_empty())
+    }
+
+    /// Those that both allow.
+    pub(crate) fn within(&self, other: &Self) -> Self {
+        match self {
+            Self::Any => other.clone(),
+            Self::Named(names) => Self::Named(names.iter().filter(|name| other.allows(name)).cloned().collect()),
         }
     }
 

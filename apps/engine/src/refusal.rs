@@ -3,6 +3,7 @@
 use alibi_base::version::Mismatch;
 use alibi_proof::Reason;
 use alibi_protocol::Dismissal;
+use alibi_prover::BadHead;
 use alibi_records::receipts::NotSaved;
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +93,10 @@ pub enum Refusal {
     OnlyForbiddenRelays,
     #[error("the bureau lists no such service; it has: {}", listed.join(", "))]
     NoSuchService { listed: Vec<String> },
+    #[error("your home may ask for more than this program knows, and cannot be read: {0}")]
+    HomeUnread(String),
+    #[error("your settings no longer allow the bureau that this program uses; start it again")]
+    BureauDropped,
 }
 
 impl Refusal {
@@ -114,6 +119,15 @@ impl Refusal {
     /// Whether the relays that could prove are full.
     pub(crate) fn is_busy(&self) -> bool {
         matches!(self, Self::Plan(refusal) if refusal.cause == alibi_protocol::advice::Cause::Busy)
+    }
+}
+
+impl From<BadHead> for Refusal {
+    fn from(fault: BadHead) -> Self {
+        match fault {
+            BadHead::UnknownSigner => Self::UnknownSigner,
+            BadHead::Rewound { used, offered } => Self::Rewound { used, offered },
+        }
     }
 }
 

@@ -51,6 +51,8 @@ pub struct DriverState {
     /// Whether it learns of every resend on them. If not, she can only send anyway by one.
     pub counts_resends: bool,
     pub store_failing: bool,
+    /// Why, if it is that her home cannot be read.
+    pub unread: Option<String>,
     /// Names this run of the program to endpoints.
     pub(crate) sender: u64,
     /// The offers that it has taken.
@@ -69,8 +71,14 @@ impl DriverState {
             has_tcp: false,
             counts_resends: true,
             store_failing: false,
+            unread: None,
             heads: Heads::new(keys.into()),
         }
+    }
+
+    /// Each core must then be [told](crate::Core::keys_changed).
+    pub fn take_keys(&mut self, keys: DirectoryKeys) {
+        self.heads = Heads::new(keys);
     }
 
     pub fn keys(&self) -> &DirectoryKeys {

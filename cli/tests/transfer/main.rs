@@ -6,6 +6,7 @@ mod bureaus;
 mod common;
 mod ends;
 mod files;
+mod following;
 mod json;
 mod keys;
 mod programs;

@@ -119,8 +119,18 @@ impl Contacts {
             });
         }
         let volunteers = Self::of_many_owners(volunteers);
+        // A contact is a point. A proved disc's centre is another anchor's place, and a wide survey's says little.
+        landmarks.retain(|entry| entry.root().is_none() || Self::is_narrow(entry));
+        if landmarks.iter().any(|entry| Self::is_narrow(entry)) {
+            landmarks.retain(|entry| Self::is_narrow(entry));
+        }
         let landmarks = landmarks.iter().take(Self::LANDMARKS).map(|entry| (entry.peer(), entry.place())).collect();
         Self { landmarks, bureaus, ..Self::naming(volunteers.into_iter()) }
+    }
+
+    /// Whether all of its disc is within the 30 km by which a country counts as reaching past its border.
+    fn is_narrow(entry: &Entry) -> bool {
+        entry.disc().radius_m <= 30_000
     }
 
     /// The first of these volunteers, and then the first that have a second address.

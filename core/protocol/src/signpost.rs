@@ -6,7 +6,6 @@
 use std::sync::{Arc, RwLock};
 
 use alibi_base::codec;
-use alibi_records::DirectoryKeys;
 use alibi_records::snapshot::{Anchors, Entry, ProvenAnchor, SignedHead, VerifiedHead};
 use alibi_records::succession::Succession;
 use alibi_records::volunteers::{Inclusion, Volunteers};
@@ -98,15 +97,13 @@ pub fn is_answer(datagram: &[u8], nonce: [u8; 8]) -> bool {
     datagram.strip_prefix(ANSWER_MARK).is_some_and(|rest| rest.starts_with(&nonce))
 }
 
-/// The volunteer or instance that an answer names, if a snapshot that one of these keys signed lists it as such.
-pub fn read(datagram: &[u8], nonce: [u8; 8], keys: &DirectoryKeys) -> Option<Entry> {
-    let sign = datagram.strip_prefix(ANSWER_MARK)?.strip_prefix(&nonce)?;
-    let verify = |after: &[Succession], head: &SignedHead| {
-        let mut keys = keys.clone();
-        keys.follow(after, head);
-        keys.verify(head)
-    };
-    check(sign, verify).map(|(_, entry)| entry)
+/// The volunteer or instance that an answer names, if a signed snapshot lists it as such.
+pub fn read(
+    datagram: &[u8],
+    nonce: [u8; 8],
+    verify: impl FnOnce(&[Succession], &SignedHead) -> Option<VerifiedHead>,
+) -> Option<Entry> {
+    check(datagram.strip_prefix(ANSWER_MARK)?.strip_prefix(&nonce)?, verify).map(|(_, entry)| entry)
 }
 
 fn check(sign: &[u8], verify: impl FnOnce(&[Succession], &SignedHead) -> Option<VerifiedHead>) -> Option<(u64, Entry)> {
@@ -151,9 +148,9 @@ mod tests {
         let (signpost, nonce) = (Signpost::default(), [7; 8]);
         let told = |named: Entry, key| {
             signpost.renew(head.sign(&signer), None, &anchors, &[bureau.clone(), named], 0);
-            Vec::from_iter(
-                (0..SIGNS).filter_map(|it| read(&signpost.answer(&question(nonce, it))?, nonce, &vec![key].into())),
-            )
+            Vec::from_iter((0..SIGNS).filter_map(|it| {
+                read(&signpost.answer(&question(nonce, it))?, nonce, |_, head| head.verify(&[key]).ok())
+            }))
         };
         assert_eq!(told(volunteer(2), signer.public()), [bureau.clone(), volunteer(2)]);
         assert_eq!(told(volunteer(3), signer.public()), std::slice::from_ref(&bureau));

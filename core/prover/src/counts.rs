@@ -195,8 +195,23 @@ impl Counts {
         self.never_twice = true;
     }
 
+    /// Takes limits that she has set since. A circuit that is past the new one is stopped.
+    pub fn limit(&mut self, max_unproved: Option<u32>, stop_after: Option<u32>) {
+        (self.max_unproved, self.stop_after) = (max_unproved, stop_after);
+        let open = self.circuits.iter().map(|(name, count)| (*name, count.parts));
+        let (all, most) = (open.chain(self.packed.iter().map(|it| (it.name, it.parts.into()))), self.most_parts());
+        self.stopped.extend(all.filter(|(_, parts)| *parts > most).map(|(name, _)| name));
+    }
+
+    /// Whether all the relays of a stopped circuit are among these. More relays beside them make no new circuit.
     pub fn has_stopped(&self, relays: &[PublicKey]) -> bool {
-        !self.stopped.is_empty() && self.stopped.contains(&name(relays)) && !planted(Fault::PayloadAfterCount)
+        let has_any = |relays: Hops<RelayId>| {
+            let mut names = RelayId::of_circuits_among(&relays).chain([RelayId::of_circuit(&relays)]);
+            names.any(|circuit| self.stopped.contains(&circuit))
+        };
+        !self.stopped.is_empty()
+            && has_any(relays.iter().map(RelayId::from).collect())
+            && !planted(Fault::PayloadAfterCount)
     }
 
     /// The session's Unproved round trips, if it has had all that she allows it.
@@ -465,6 +480,14 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn more_relays_beside_those_of_a_stopped_circuit_make_no_new_one() {
+        let relays = |numbers: &[u8]| Vec::from_iter(numbers.iter().map(|it| PublicKey(Hash::of("test", it).0)));
+        let mut counts = Counts::new(Some(0), None);
+        counts.overruled(&relays(&[1, 2, 3]), Reason::TooSlow, 1, Stamp::default());
+        assert!(counts.has_stopped(&relays(&[1, 4, 2, 5, 3])) && !counts.has_stopped(&relays(&[1, 4, 2, 5])));
+    }
 
     #[test]
     fn packed_counts_stop_each_circuit_at_the_same_round_trip() {

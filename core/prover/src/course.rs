@@ -45,10 +45,10 @@ pub struct Tuning {
 
 impl Course {
     /// Starts a circuit through `nodes`, which are its relays and then its endpoint, unless it could never prove
-    /// what the session's waiver leaves of her `policy`.
+    /// what the session's waiver leaves of her `policy`, or one of them may be in a region of `bounds`.
     pub fn build(
         session: &receipts::Session,
-        policy: &Policy,
+        [policy, bounds]: [&Policy; 2],
         nodes: &[Entry],
         tuning: Tuning,
         now: Stamp,
@@ -63,9 +63,9 @@ impl Course {
         }
         let (name, anchor) = endpoint.endpoint_name().zip(Anchor::of(endpoint)).ok_or(Reason::AnchorsNotInSnapshot)?;
         // No time keeps a circuit out of a region that is waived, so this must, whatever the planner says.
-        if !session.waived.is_empty() && policy.never_once() && !planted(Fault::WaivedRelays) {
-            let regions = borders.regions(policy)?;
-            if regions.touches(anchor.disc) || relays.iter().any(|relay| regions.touches(relay.place().into())) {
+        if bounds.never_once() && !planted(Fault::WaivedRelays) {
+            let regions = borders.regions(bounds)?;
+            if nodes.iter().any(|node| regions.touches(node.disc())) {
                 return Err(Reason::PastLimits);
             }
         }

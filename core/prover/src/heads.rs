@@ -1,7 +1,8 @@
-//! Checking the directory's signature on a snapshot's head.
+//! The one check that admits a snapshot's signed head, whether it comes with a lease, a plan, contacts or a sign.
 
 use std::collections::VecDeque;
 
+use alibi_base::planted::{Fault, planted};
 use alibi_records::DirectoryKeys;
 use alibi_records::snapshot::{SignedHead, VerifiedHead};
 use alibi_records::succession::Succession;
@@ -14,6 +15,12 @@ pub struct Heads {
     checked: VecDeque<VerifiedHead>,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum BadHead {
+    UnknownSigner,
+    Rewound { used: u64, offered: u64 },
+}
+
 impl Heads {
     pub fn new(keys: DirectoryKeys) -> Self {
         Self { keys, checked: VecDeque::new() }
@@ -23,7 +30,16 @@ impl Heads {
         &self.keys
     }
 
-    pub fn verify(&mut self, head: &SignedHead) -> Option<VerifiedHead> {
+    /// Admits a head that a key in force has signed, unless it is older than the newest that her home has `used` (P4).
+    pub fn admit(&mut self, head: &SignedHead, used: u64) -> Result<VerifiedHead, BadHead> {
+        let head = self.verify(head).ok_or(BadHead::UnknownSigner)?;
+        match head.number < used && !planted(Fault::OlderSnapshot) {
+            true => Err(BadHead::Rewound { used, offered: head.number }),
+            false => Ok(head),
+        }
+    }
+
+    fn verify(&mut self, head: &SignedHead) -> Option<VerifiedHead> {
         if let Some(known) = self.checked.iter().find(|known| known.signed() == head) {
             return Some(*known);
         }
@@ -33,11 +49,11 @@ impl Heads {
         Some(verified)
     }
 
-    /// The same for a head whose key these may [lead to](DirectoryKeys::follow).
-    pub fn verify_after(&mut self, successions: &[Succession], head: &SignedHead) -> Option<VerifiedHead> {
+    /// Takes the keys that these [lead to](DirectoryKeys::follow), if those have signed the head.
+    pub fn follow(&mut self, successions: &[Succession], head: &SignedHead) -> &mut Self {
         if self.keys.follow(successions, head) {
             self.checked.clear();
         }
-        self.verify(head)
+        self
     }
 }

@@ -19,7 +19,7 @@ use alibi_records::snapshot::{Entry, SnapshotId, VerifiedHead};
 use smallvec::SmallVec;
 
 use crate::course::Course;
-use crate::heads::Heads;
+use crate::heads::{BadHead, Heads};
 
 /// Payload leaves only under a lease this young, so that it can end within [`LEASE_MS`].
 const USABLE: Duration = Duration::from_millis(LEASE_MS as u64 - 2_000);
@@ -52,8 +52,7 @@ pub struct Wish<'a> {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum BadLease {
     Unasked,
-    UnknownSigner,
-    Rewound { used: u64, offered: u64 },
+    Head(BadHead),
     UnprovenAnchors,
 }
 
@@ -172,6 +171,11 @@ impl Leases {
         is_news
     }
 
+    /// Takes word that the keys which signed its answers may be retired.
+    pub fn forget(&mut self) {
+        *self = Self::new(self.newest);
+    }
+
     pub fn is_behind(&self) -> bool {
         self.current.as_ref().is_some_and(|grant| grant.head.number < self.newest) && !planted(Fault::OlderSnapshot)
     }
@@ -274,11 +278,11 @@ impl Leases {
     pub fn answered(&mut self, lease: &Lease, heads: &mut Heads) -> Result<Option<u64>, BadLease> {
         let place = self.asks.iter().position(|ask| ask.nonce == lease.nonce).ok_or(BadLease::Unasked)?;
         let ask = std::mem::take(&mut self.asks).swap_remove(place);
-        let head = heads.verify(&lease.head).ok_or(BadLease::UnknownSigner)?;
+        let head = heads.admit(&lease.head, self.newest).map_err(BadLease::Head)?;
         let number = head.number;
         let forked = self.current.as_ref().is_some_and(|ours| ours.head.number == number && *ours.head != *head);
-        if (number < self.newest || forked) && !planted(Fault::OlderSnapshot) {
-            return Err(BadLease::Rewound { used: self.newest, offered: number });
+        if forked && !planted(Fault::OlderSnapshot) {
+            return Err(BadLease::Head(BadHead::Rewound { used: self.newest, offered: number }));
         }
         let grant = Some(self.check(ask, lease, head).ok_or(BadLease::UnprovenAnchors)?);
         let is_new = number > self.newest;

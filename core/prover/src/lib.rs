@@ -26,7 +26,7 @@ pub use clearance::{Clearance, Gate};
 pub use counts::{Carrying, Counts, DEFAULT_MAX_UNPROVED};
 pub use course::{Course, Tuning};
 pub use flight::{InFlight, Outcome, Settled};
-pub use heads::Heads;
+pub use heads::{BadHead, Heads};
 pub use lease::{BadLease, FreshLease, Leases, Listing, Wish};
 pub use rests::Rest;
 pub use session::{Calendar, Moment, OpenSession, Session};

@@ -33,6 +33,12 @@ impl DirectoryKeys {
         head.verify(&self.in_force).ok()
     }
 
+    /// Whether the two believe the same heads and successions.
+    pub fn believe_as(&self, other: &Self) -> bool {
+        let has_all = |one: &Self, other: &Self| other.in_force.iter().all(|key| one.in_force.contains(key));
+        self.operator == other.operator && has_all(self, other) && has_all(other, self)
+    }
+
     /// The key from which the next succession must start.
     pub fn operator(&self) -> Option<PublicKey> {
         self.operator

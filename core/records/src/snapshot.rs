@@ -124,6 +124,11 @@ impl Entry {
         }
     }
 
+    /// All the places at which it may be: an anchor's present disc, or a volunteer's claim.
+    pub fn disc(&self) -> Disc {
+        self.surveyed().unwrap_or_else(|| self.place().into())
+    }
+
     pub fn is_anchor(&self) -> bool {
         self.surveyed().is_some()
     }

@@ -64,9 +64,7 @@ impl Backend {
     /// take their room.
     pub async fn answer(&self, question: Question) -> Option<Down> {
         Some(match question {
-            Question::Contacts { client, vouched } => {
-                self.summary(None).await?.contacts(&client, &self.key, vouched)?
-            }
+            Question::Contacts { client, vouched } => self.summary().await?.contacts(&client, &self.key, vouched)?,
             Question::Redeem { invitation, client } => {
                 Down::Redeemed { accepted: Box::pin(self.directory.redeem(invitation, client)).await.ok()? }
             }
@@ -102,13 +100,13 @@ impl Backend {
 
     async fn plan(&self, client: PublicKey, request: &advice::Request) -> Option<Box<Vouched>> {
         let answer = self.planners.plan(client, request).await?;
-        self.summary(Some(&answer)).await?.vouch(answer)
+        self.summary().await?.vouch(answer)
     }
 
     /// A new one is made off the threads whose delays are timed, and the old one is freed there too.
-    async fn summary(&self, answer: Option<&advice::Answer>) -> Option<Arc<Summary>> {
+    async fn summary(&self) -> Option<Arc<Summary>> {
         let mut summary = self.summary.clone().lock_owned().await;
-        if !summary.is_outdated(&self.directory.view(), answer, clock::now()) {
+        if !summary.is_outdated(&self.directory.view()) {
             return Some(summary.clone());
         }
         let directory = self.directory.clone();
@@ -116,7 +114,7 @@ impl Backend {
             let view = directory.view();
             let (head, entries): (_, Vec<_>) = (view.head, view.entries.values().cloned().collect());
             drop(view);
-            *summary = Arc::new(summary.next(head, entries, rand::random(), clock::now()));
+            *summary = Arc::new(summary.next(head, entries, rand::random()));
             summary.clone()
         };
         tokio::task::spawn_blocking(make).await.ok()

@@ -31,7 +31,7 @@ pub fn read(input: &[u8]) -> bool {
     let (key, post, _) = &*GENUINE;
     let bureau = signpost::read_bureau(input, |_, head| head.verify(&[*key]).ok())
         .inspect(|(number, bureau)| assert_eq!((*number, bureau.peer), (1, ENTRIES[0].peer())));
-    let entry = signpost::read(input, NONCE, &vec![*key].into())
+    let entry = signpost::read(input, NONCE, |_, head| head.verify(&[*key]).ok())
         .inspect(|entry| assert!([&ENTRIES[0], &ENTRIES[2]].contains(&entry)));
     let answer = post.answer(input).inspect(|answer| assert!(answer.len() <= input.len()));
     bureau.is_some() || entry.is_some() || answer.is_some()

@@ -11,7 +11,6 @@ use alibi_endpoint::{Asker, Errand, Question, Reception, Summary, Waiting, lease
 use alibi_lab::parts::{NODE_PORT, point};
 use alibi_net::seam::Frame;
 use alibi_onion::{Incoming, NodeKeys};
-use alibi_protocol::advice::Answer;
 use alibi_protocol::service::{Failure, Reply, Request};
 use alibi_protocol::{Dismissal, Down, LeaseRequest};
 use alibi_records::receipts::{Context, NotSaved};
@@ -153,17 +152,11 @@ impl Endpoint {
         }
     }
 
-    fn summary(
-        &mut self,
-        answer: Option<&Answer>,
-        now: Stamp,
-        network: &mut Network,
-        random: &mut impl Rng,
-    ) -> &Summary {
+    fn summary(&mut self, network: &mut Network, random: &mut impl Rng) -> &Summary {
         let view = &self.survey.follower.view;
-        if self.summary.is_outdated(view, answer, now) {
+        if self.summary.is_outdated(view) {
             network.count(self.id, "relays hashed", view.entries.len());
-            self.summary = self.summary.next(view.head, view.entries.values().cloned().collect(), random.random(), now);
+            self.summary = self.summary.next(view.head, view.entries.values().cloned().collect(), random.random());
         }
         &self.summary
     }
@@ -173,7 +166,7 @@ impl Endpoint {
         let (time, input) = match question {
             Question::Contacts { client, vouched } => {
                 let key = self.key;
-                let Some(contacts) = self.summary(None, now, network, random).contacts(&client, &key, vouched) else {
+                let Some(contacts) = self.summary(network, random).contacts(&client, &key, vouched) else {
                     return;
                 };
                 return self.reception.answer(waiting, &contacts);
@@ -192,7 +185,7 @@ impl Endpoint {
                 let (time, answer) = planners
                     .plan((self.id, &self.key), &self.survey.follower.view.roster, &request, hosts, network)
                     .unzip();
-                let answer = answer.and_then(|answer| self.summary(Some(&answer), now, network, random).vouch(answer));
+                let answer = answer.and_then(|answer| self.summary(network, random).vouch(answer));
                 (time.unwrap_or_default(), Input::Answer(waiting, Down::Plan { nonce, answer }))
             }
             Question::Save { context, run, patience } => match log.call(self.id, self.shard_for(&context), network) {

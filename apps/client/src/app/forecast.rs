@@ -10,9 +10,11 @@ use alibi_engine::why_forbidden;
 const CLOSE_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Client {
-    /// The profile's purpose must be a forecast.
-    pub async fn forecast(reporter: &Reporter, profile: Profile) -> anyhow::Result<Forecast> {
-        let (contacts, policy) = (profile.contacts.clone(), profile.policy.clone());
+    /// The profile's purpose must be a forecast. Its policy is only supposed, so her saved one says whom she may call,
+    /// unless it has bounds of its own.
+    pub async fn forecast(reporter: &Reporter, mut profile: Profile) -> anyhow::Result<Forecast> {
+        profile.bounds = profile.bounds.or_else(|| reporter.settings.policy.clone());
+        let (contacts, policy) = (profile.contacts.clone(), profile.bounds().clone());
         let client = Self::start(reporter, profile)?;
         let status = client.status().wait_for(|status| *status != Status::Starting).await?.clone();
         client.close(CLOSE_PATIENCE).await.ok();

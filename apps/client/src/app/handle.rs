@@ -21,10 +21,11 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{broadcast, oneshot, watch};
 
-use super::town::Follower;
+use super::{following, town};
+use crate::driver::Word;
 use crate::{ClientId, Driver, Event, Flow, Offer, Outlook, Profile, Refusal, Reporter};
 
-/// How soon a client notices that another command has set or confirmed her town.
+/// How soon a client notices that another command has set or confirmed her town, and an idle one anything else.
 const TOWN_POLL: Duration = Duration::from_millis(500);
 const BELLS_QUEUED: usize = 256;
 
@@ -160,7 +161,9 @@ impl Client {
         profile: Profile,
         set_up: impl FnOnce(&mut Driver, ClientId),
     ) -> anyhow::Result<Self> {
-        let town = Follower::new(reporter.clone())?;
+        let town = town::Follower::new(reporter.clone())?;
+        let mut follower = following::Follower::new(reporter.clone(), profile);
+        let Word { profile, network } = follower.word()?;
         profile.contacts.an_address().context("no relay is known; join with a new invitation")?;
         anyhow::ensure!(
             !profile.contacts.volunteers.is_empty() || reporter.has_connected()?,
@@ -171,10 +174,11 @@ impl Client {
             .with_context(|| home.display().to_string())
             .context(Refusal::Storage)?;
         let socket = Socket::bind_everywhere(0)?;
-        let mut driver = Driver::open(reporter.network.clone(), &reporter.home.data(), socket)?;
+        let mut driver = Driver::open(network.clone(), &reporter.home.data(), socket)?;
         driver.drop_contacts_if(profile.identity.public(), |list| reporter.has_replaced(list));
         let ((orders, inbox), item) = (mpsc::channel(), profile.item);
-        let (waker, id) = (driver.waker()?, driver.add_at(&reporter.home, profile)?);
+        let (waker, id) =
+            (driver.waker()?, driver.add_at(&reporter.home, Word { profile, network }, Box::new(follower))?);
         set_up(&mut driver, id);
         let (told, bells) = (watch::Sender::new(Status::Starting), broadcast::Sender::new(BELLS_QUEUED));
         let (flows, sent_to, speed) = (watch::Sender::default(), watch::Sender::default(), watch::Sender::default());
@@ -355,7 +359,7 @@ impl Client {
 struct Worker {
     driver: Driver,
     id: ClientId,
-    town: Follower,
+    town: town::Follower,
     town_due: Stamp,
     waiters: HashMap<u64, Waiters>,
     inquirer: Option<oneshot::Sender<Found>>,
@@ -404,7 +408,7 @@ impl Worker {
                     Err(mpsc::TryRecvError::Empty) => break,
                 }
             }
-            self.look_at_town();
+            self.look_at_home();
             let wait = if abandoned { Duration::ZERO } else { TOWN_POLL };
             self.driver.poll(wait, |_, _, event| {
                 if let (Event::Sent { .. }, Status::Ready(outlook)) = (&event, &*told.borrow()) {
@@ -434,9 +438,10 @@ impl Worker {
         Ok(if closed { Ok(()) } else { Err(Unfinished::Unsaved) })
     }
 
-    fn look_at_town(&mut self) {
+    fn look_at_home(&mut self) {
         if self.town_due <= clock::now() {
             self.town_due = clock::now() + TOWN_POLL;
+            self.driver.look_at_store();
             if self.town.has_news() {
                 self.driver.confirm(self.id, self.town.hint());
             }

@@ -9,7 +9,7 @@ use alibi_protocol::{Contacts, Dismissal, Invitation, Redemption};
 use alibi_records::DirectoryKeys;
 use serde::{Deserialize, Serialize};
 
-use super::reporter::{make_folder, read, write};
+use super::reporter::{make_folder, read, saved_settings, write};
 use crate::driver::{call, knock};
 use crate::{Hiding, Refusal, Reporter, Settings};
 
@@ -60,7 +60,7 @@ pub fn join_anew(
     // Of two at once, the second then finds a complete home, and not one that it may give another key.
     let _alone = (!home.config_path().exists()).then(|| take_new(&home)).transpose()?;
     let saved = if Reporter::is_at(&home) && home.config_path().exists() {
-        read(&home.config_path())?
+        saved_settings(&home)?
     } else {
         Settings::default()
     };

@@ -14,7 +14,7 @@ use anyhow::Context;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::passphrase;
+use super::{passphrase, steady};
 use crate::platform::store::{self, Slot, Store};
 use crate::{Bureaus, Hiding, Profile, Refusal, bureau_names};
 use alibi_engine::Memories;
@@ -38,7 +38,8 @@ pub struct Settings {
     pub bureau: Option<String>,
     pub max_unproved: Option<u32>,
     pub stop_after: Option<u32>,
-    /// Her statement that nothing pauses, snapshots or migrates this machine while it runs.
+    /// Her statement that nothing pauses, snapshots or migrates this machine while it runs. One that she made of
+    /// another machine is read as taken back.
     pub steady: Option<bool>,
     /// Her choice that no proof rest on this machine's clock, whatever it is. It outweighs `steady`.
     pub echo: Option<bool>,
@@ -51,6 +52,10 @@ impl Settings {
     /// As [`Profile::hidden_from`].
     pub fn hidden_from(&self) -> Option<Hiding> {
         self.policy.clone().map(|policy| Hiding { policy, yields: self.start_anywhere == Some(true) })
+    }
+
+    pub(super) fn bureaus(&self, known: &[String]) -> Result<Bureaus, BadInput> {
+        self.bureau.as_ref().map_or(Ok(Bureaus::Any), |text| Bureaus::parse(text, known))
     }
 
     /// These where they say something, and `saved` elsewhere.
@@ -106,7 +111,7 @@ impl Reporter {
         if !home.config_path().exists() {
             return Err(files::blame(home.path(), "nobody has joined here; run `alibi join INVITATION` first"));
         }
-        let (contacts, settings) = (Arc::new(read_contacts(&contacts_path(&home))?), read(&home.config_path())?);
+        let (contacts, settings) = (Arc::new(read_contacts(&contacts_path(&home))?), saved_settings(&home)?);
         let identity = match key {
             Some(key) => key,
             None if passphrase::is_locked(&home) => {
@@ -131,14 +136,18 @@ impl Reporter {
         change: impl FnOnce(&Settings) -> Result<Settings, BadInput>,
     ) -> anyhow::Result<()> {
         let _alone = self.lock()?;
-        self.settings = change(&self.saved_settings()?)?;
+        self.settings = change(&saved_settings(&self.home)?)?;
         self.save_settings()
     }
 
-    /// A home has none until its joining ends.
-    pub(crate) fn saved_settings(&self) -> Result<Settings, BadInput> {
-        let path = self.home.config_path();
-        if path.exists() { read(&path) } else { Ok(Settings::default()) }
+    /// Whether her home calls a machine steady that is not known to be this one.
+    pub fn is_steady_elsewhere(&self) -> Result<bool, BadInput> {
+        Ok(read::<Settings>(&self.home.config_path())?.steady == Some(true) && !steady::names_this_machine(&self.home)?)
+    }
+
+    /// The number of the newest snapshot that any of her commands has used, or 0.
+    pub fn newest_snapshot(&self) -> std::io::Result<u64> {
+        store::newest_snapshot(&self.home, self.identity.public())
     }
 
     /// The runs of claims that wait in her home to be saved, whichever command holds them.
@@ -161,6 +170,9 @@ impl Reporter {
     }
 
     pub fn save_settings(&self) -> anyhow::Result<()> {
+        if self.settings.steady == Some(true) {
+            steady::name_this_machine(&self.home)?;
+        }
         write(&self.home.config_path(), &self.settings)
     }
 
@@ -244,16 +256,16 @@ impl Reporter {
 
     /// A client's profile, from `chosen` where it says something and from her settings otherwise.
     pub fn profile(&self, chosen: Settings, story: Option<String>) -> Result<Profile, BadInput> {
-        let Settings { bureau, max_unproved, stop_after, steady, echo, start_anywhere, policy } =
-            chosen.over(&self.settings);
+        let settings = chosen.over(&self.settings);
+        let bureaus = settings.bureaus(&self.bureaus())?;
+        let Settings { max_unproved, stop_after, steady, echo, start_anywhere, policy, .. } = settings;
         let policy = policy.ok_or_else(|| {
             BadInput::new("there is no policy: give one such as --never RU,BY, or save one with `alibi settings`")
         })?;
         policy.check().map_err(BadInput::new)?;
-        let bureaus = bureau.map_or(Ok(Bureaus::Any), |text| Bureaus::parse(&text, &self.bureaus()))?;
         story.as_deref().map(alibi_records::receipts::check_new_story).transpose()?;
         // She may have taken her word back since this process read it.
-        let saved = self.saved_settings()?;
+        let saved = saved_settings(&self.home)?;
         let is_steady = steady == Some(true) && saved.steady != Some(false);
         Ok(Profile {
             identity: self.identity.clone(),
@@ -262,6 +274,7 @@ impl Reporter {
             bureaus,
             contacts: self.first_contacts(),
             policy,
+            bounds: None,
             start_anywhere: start_anywhere == Some(true),
             max_unproved,
             stop_after,
@@ -274,6 +287,15 @@ impl Reporter {
             local_ip: None,
         })
     }
+}
+
+/// A home has none until its joining ends.
+pub(super) fn saved_settings(home: &Home) -> Result<Settings, BadInput> {
+    let mut settings: Settings = read_if_there(&home.config_path())?.unwrap_or_default();
+    if settings.steady == Some(true) {
+        settings.steady = Some(steady::names_this_machine(home)?);
+    }
+    Ok(settings)
 }
 
 pub(crate) fn make_folder(home: &Home) -> anyhow::Result<()> {
@@ -317,6 +339,11 @@ fn read_contacts(path: &Path) -> Result<Contacts, BadInput> {
 pub fn write(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     let text = format!("format = {FORMAT}\n{}", toml::to_string(value)?);
     files::write_durably(path, text.as_bytes()).with_context(|| path.display().to_string())
+}
+
+/// Only a file that is not there is none.
+pub(super) fn read_if_there<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, BadInput> {
+    path.try_exists().map_err(|why| files::blame(path, why))?.then(|| read(path)).transpose()
 }
 
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T, BadInput> {

@@ -5,9 +5,10 @@ use std::time::{Duration, SystemTime};
 
 use alibi_net::clock;
 use alibi_net::udp::{Inbox, Outbox, Socket};
-use alibi_protocol::{Contacts, signpost};
-use alibi_records::DirectoryKeys;
+use alibi_protocol::{Contacts, Invitation, signpost};
+use alibi_prover::Heads;
 use alibi_records::snapshot::Entry;
+use alibi_records::{DirectoryKeys, Network};
 use anyhow::ensure;
 
 use super::reporter::{contacts_path, merged};
@@ -26,6 +27,8 @@ const ROUNDS: usize = 30;
 const AWAY: Duration = Duration::from_secs(24 * 3600);
 
 /// The same contacts with new volunteers and instances. It is the only thing that sends to a landmark, so ask her first.
+///
+/// It takes none from before the contacts' snapshot, which should be the newest that she has used.
 pub fn find_hosts(contacts: &Contacts, hidden_from: Option<&Hiding>, keys: &DirectoryKeys) -> anyhow::Result<Contacts> {
     ensure!(!contacts.landmarks.is_empty(), "no landmark is known; ask the operator for a new invitation");
     let mut allowed = outside(hidden_from.map(|hiding| &hiding.policy), contacts.landmarks.iter().copied());
@@ -46,6 +49,7 @@ pub fn find_hosts(contacts: &Contacts, hidden_from: Option<&Hiding>, keys: &Dire
 
     let (socket, mut inbox, mut outbox) = (Socket::bind_everywhere(0)?, Inbox::default(), Outbox::default());
     let (nonce, mut entries, mut is_answered) = (rand::random(), Vec::<Entry>::new(), false);
+    let (mut heads, mut fault) = (Heads::new(keys.clone()), None);
     // One that is cut off from the directory names old hosts, so another try starts from another.
     for &landmark in landmarks.iter().cycle().skip(rand::random_range(0..landmarks.len())).take(ROUNDS) {
         let landmark = nat64::translate(prefix, landmark);
@@ -56,7 +60,10 @@ pub fn find_hosts(contacts: &Contacts, hidden_from: Option<&Hiding>, keys: &Dire
             socket.receive(&mut inbox, Some(clock::until(until)))?;
             let answers =
                 inbox.datagrams().inspect(|datagram| is_answered |= signpost::is_answer(datagram.bytes, nonce));
-            for entry in answers.filter_map(|datagram| signpost::read(datagram.bytes, nonce, keys)) {
+            let mut admit = |after: &[_], head: &_| {
+                heads.follow(after, head).admit(head, contacts.snapshot).map_err(|why| fault = Some(why)).ok()
+            };
+            for entry in answers.filter_map(|datagram| signpost::read(datagram.bytes, nonce, &mut admit)) {
                 entries.retain(|known| known.key != entry.key);
                 entries.push(entry);
             }
@@ -69,9 +76,23 @@ pub fn find_hosts(contacts: &Contacts, hidden_from: Option<&Hiding>, keys: &Dire
         }
     }
     ensure!(is_answered, "no landmark answers either, so this network is down or blocks UDP; try another");
-    ensure!(!entries.is_empty(), Refusal::UnknownSigner);
+    ensure!(!entries.is_empty(), fault.map_or(Refusal::UnknownSigner, Refusal::from));
     let lacking = if entries.iter().any(Entry::is_anchor) { "volunteer's relay" } else { "bureau" };
     anyhow::bail!("the network has no {lacking} in service; tell the operator")
+}
+
+/// The same for an invitation, with which she is about to join in a home that may be `in_use`.
+pub fn find_invited_hosts(
+    invitation: &Invitation,
+    hidden_from: Option<&Hiding>,
+    in_use: Option<&Reporter>,
+) -> anyhow::Result<Contacts> {
+    let used = in_use.map_or(Ok(0), Reporter::newest_snapshot)?;
+    let contacts = Contacts { snapshot: invitation.contacts.snapshot.max(used), ..invitation.contacts.clone() };
+    // Her invitation may be from before a change of keys that she has followed.
+    let own =
+        in_use.map(|it| &it.network).filter(|own| own.operator_keys.starts_with(&invitation.network.operator_keys));
+    find_hosts(&contacts, hidden_from, &own.unwrap_or(&invitation.network).into())
 }
 
 impl Reporter {
@@ -89,8 +110,9 @@ impl Reporter {
 
     /// Runs [`find_hosts`], and keeps what it finds before what she knew.
     pub fn find_hosts(&self, hidden_from: Option<&Hiding>) -> anyhow::Result<()> {
-        let known = self.all_contacts()?;
-        let found = find_hosts(&known, hidden_from, &(&self.network).into())?;
+        let (mut known, keys) = (self.all_contacts()?, (&Network::of(&self.home)?).into());
+        known.snapshot = known.snapshot.max(self.newest_snapshot()?);
+        let found = find_hosts(&known, hidden_from, &keys)?;
         let mut are_all = false;
         if let Some(doors) = self.doors_beside(&found, hidden_from)? {
             // Any of these rules her consent out, however long dead. Silence shows that they are only between two answers.
@@ -103,7 +125,7 @@ impl Reporter {
             )?;
             are_all = knocked == Err(Refusal::NoRelayAnswers);
             if are_all {
-                find_hosts(&known, hidden_from, &(&self.network).into())?;
+                find_hosts(&known, hidden_from, &keys)?;
             }
         }
         // The landmark may be cut off from the directory, and know less than she does.

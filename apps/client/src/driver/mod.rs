@@ -1,5 +1,6 @@
 //! Runs any number of clients on one socket and one thread. Each packet, order or timer costs only its own client.
 
+mod home;
 mod keeping;
 mod knocking;
 mod timers;
@@ -23,6 +24,7 @@ use foldhash::HashMap;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use self::home::AtHome;
 use self::keeping::{Keeping, KeptClaim};
 use self::timers::Timers;
 use self::transport::{Came, Transport};
@@ -35,6 +37,7 @@ use crate::platform::store::{Kept, Slot, Store};
 use crate::{Event, Offer, Profile};
 use alibi_engine::{Action, Core, DriverState, Wiring};
 
+pub(crate) use self::home::{Follow, Word};
 pub use self::knocking::{call, knock};
 pub use self::timers::ClientId;
 
@@ -66,8 +69,8 @@ pub struct Driver {
     storing: VecDeque<(u64, ClientId, u64)>,
     /// Of the clients that tell of them.
     keeping: Keeping,
-    /// Whose `network.toml` gets the keys that its clients follow, and how many changes of those it has got.
-    home: Option<(Home, usize)>,
+    /// If its one client is a command's.
+    home: Option<AtHome>,
 }
 
 struct Seat {
@@ -179,15 +182,18 @@ impl Driver {
     }
 
     /// Starts a command's client. It sends the counts that killed ones left, and [`Self::kept_claims`] names its claims.
-    pub(crate) fn add_at(&mut self, home: &Home, profile: Profile) -> io::Result<ClientId> {
+    pub(crate) fn add_at(&mut self, home: &Home, word: Word, follower: Box<dyn Follow>) -> io::Result<ClientId> {
+        let Word { profile, network } = word;
         let (key, (counts, inherited)) = (profile.identity.public(), StandingCounts::inherit(&profile.identity, home)?);
         for count in inherited {
             self.store.write(key, Slot::Run(count.id()), Some(count.encode()), true);
             self.kept.entry(key).or_default().insert(Slot::Run(count.id()), count.encode());
         }
-        self.home = Some((home.clone(), 0));
+        let noted = self.store.note_snapshots_in(home)?;
+        self.home = Some(AtHome::new(home.clone(), &network, follower));
         let client = self.add(profile);
         let seat = &mut self.seats[client.0 as usize];
+        seat.core.snapshot_used(noted);
         (seat.tells_of_kept, seat.will) = (true, Some(Will::new(counts)));
         Ok(client)
     }
@@ -202,8 +208,25 @@ impl Driver {
         self.keeping.take(self.store.durable())
     }
 
+    /// Has a command's client take whatever her home says that is new.
+    fn follow_home(&mut self) {
+        let (Some(home), [Seat { core, .. }]) = (&mut self.home, &mut self.seats[..]) else { return };
+        let news = home.follower.news();
+        self.shared.unread = news.as_ref().err().map(ToString::to_string);
+        if let Ok(Some(Word { profile, network })) = news {
+            if home.take_keys(&network, &mut self.shared) {
+                core.keys_changed();
+            }
+            core.amend(profile, clock::now(), &mut self.shared);
+            self.timers.set(ClientId(0), 0, 0);
+        }
+    }
+
     /// Takes what other programs have written, and whether the store can be relied on.
-    fn look_at_store(&mut self) {
+    pub(crate) fn look_at_store(&mut self) {
+        if self.looked.is_none() {
+            self.follow_home();
+        }
         let (seats, shared, timers) = (&mut self.seats, &mut self.shared, &mut self.timers);
         let mut news = Vec::new();
         let is_readable = *self.looked.get_or_insert_with(|| {
@@ -222,7 +245,7 @@ impl Driver {
             };
             self.store.look(tell).is_ok()
         });
-        let is_failing = !is_readable || !self.store.is_writable();
+        let is_failing = !is_readable || !self.store.is_writable() || shared.unread.is_some();
         if std::mem::replace(&mut shared.store_failing, is_failing) != is_failing {
             (0..seats.len()).for_each(|client| timers.set(ClientId(client as u32), 0, 0));
         }
@@ -352,18 +375,9 @@ impl Driver {
             self.turn(client);
         }
         self.transport.send(&mut self.shared);
-        self.keep_keys();
+        self.home.iter_mut().for_each(|home| home.keep_keys(&self.shared));
         self.events.drain(..).for_each(|(client, at, event)| tell(client, at, event));
         Ok(())
-    }
-
-    /// So that her later commands believe no retired key either. If that fails, the next one follows the change again.
-    fn keep_keys(&mut self) {
-        let followed = self.shared.keys().followed();
-        if let Some((home, kept)) = self.home.as_mut().filter(|(_, kept)| *kept < followed.len()) {
-            *kept = followed.len();
-            Network::of(home).map(|file| file.following(followed).keep_keys_in(home)).ok();
-        }
     }
 
     fn receive(&mut self, wait: Duration) -> io::Result<()> {
@@ -399,7 +413,8 @@ impl Driver {
     }
 
     fn advance(&mut self, client: ClientId) -> Stamp {
-        if self.seats[client.0 as usize].core.has_unsent() {
+        let core = &self.seats[client.0 as usize].core;
+        if core.has_unsent() || self.home.is_some() && core.seeks_relays() {
             self.look_at_store();
         }
         let (now, nat64) = (self.note_stall(), &mut self.transport.nat64);

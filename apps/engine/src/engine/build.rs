@@ -110,7 +110,7 @@ impl Core {
             Step::Ask(request) => Activity::Asking {
                 request: Request {
                     may_redirect: self.lets_planner_pick(turn.now),
-                    waived: self.waiving.waived.clone(),
+                    waived: self.profile.waived_in_plans(&self.waiving.waived),
                     ..request
                 }
                 .into(),
@@ -147,9 +147,13 @@ impl Core {
 
     /// What to plan for. If there is nothing, it notes why.
     fn goal(&mut self, now: Stamp) -> Option<Goal> {
-        let policy = &self.profile.policy;
+        let policy = self.profile.planned();
         if let Err(reason) = policy.check().and_then(|_| Borders::current().regions(policy)) {
             self.progress.refusal = Some(Cause::BadPolicy(reason).into());
+            return None;
+        }
+        if self.profile.bureaus.is_empty() {
+            self.progress.refusal = Some(Refusal::BureauDropped);
             return None;
         }
         let policy = policy.clone();
@@ -246,7 +250,7 @@ impl Core {
             return Some(Activity::Free);
         }
         let (nodes, slack) = (&[&hops[..], &[endpoint]].concat(), self.traffic.own_link.slack.inherit());
-        let draw = Draw { session, policy: &profile.policy, nodes, choice, tuning, slack };
+        let draw = Draw { session, policies: [&profile.policy, profile.bounds()], nodes, choice, tuning, slack };
         let Ok(circuit) = Circuit::for_payload(draw, &profile.identity, self.credential, turn) else {
             self.progress.chooser()?.ended(turn.now, &choice, Ending::Broken { hop: None });
             return Some(Activity::Free);

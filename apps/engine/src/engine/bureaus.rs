@@ -51,7 +51,7 @@ impl Core {
             allowed,
             &self.profile.identity.public(),
             self.profile.hint.map(|hint| *hint),
-            &self.profile.policy,
+            self.profile.bounds(),
         );
     }
 
@@ -272,7 +272,7 @@ impl Core {
         self.circuits.iter_mut().filter(|circuit| is_done(circuit)).for_each(Circuit::close);
         self.progress.enter(Activity::Free);
         let mut ranked = self.prospects.ranked(errand!(self, turn.now)).into_iter();
-        let next = ranked.find(|bureau| !dial::is_forbidden(bureau, &self.profile.policy)).map(|bureau| bureau.peer);
+        let next = ranked.find(|bureau| !dial::is_forbidden(bureau, self.profile.bounds())).map(|bureau| bureau.peer);
         let Some(((hops, choice), next)) = way.zip(next) else { return };
         let mut route = self.route_by(&hops, next);
         if self.turn_to(next.key, turn) {

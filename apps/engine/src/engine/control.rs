@@ -29,7 +29,7 @@ macro_rules! call {
     ($core:expr, $bureaus:expr) => {
         Call {
             from: $core.profile.hint.map(|hint| *hint),
-            policy: &$core.profile.policy,
+            policy: $core.profile.bounds(),
             bureaus: $bureaus,
             ipv6_only: $core.is_ipv6_only(),
             suspects: $core.progress.chooser.as_ref().map(|it| &it.suspects),
@@ -128,7 +128,7 @@ impl Core {
         let ranked = || bureaus.map_or_else(|| self.prospects.ranked_keys(errand), <[_]>::to_vec);
         let call = call!(self, &ranked);
         // A client that asks for nothing has no use for the network.
-        let needed = call.policy.check().is_ok() || !self.outbox.is_empty();
+        let needed = self.profile.policy.check().is_ok() || !self.outbox.is_empty();
         if needed
             && self.phase != Phase::Closed
             && let Some(mut route) = self.dialer.dial(&call, link, racing, turn)

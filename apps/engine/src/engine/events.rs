@@ -8,7 +8,7 @@ use alibi_onion::client::{Cause, Ending, Event as WireEvent, Flaw};
 use alibi_protocol::advice::Answer;
 use alibi_protocol::service::Welcome;
 use alibi_protocol::{Contacts, Dismissal, Down};
-use alibi_prover::Calendar;
+use alibi_prover::{BadHead, Calendar};
 use alibi_records::receipts::NotSaved;
 
 use super::state::Core;
@@ -24,6 +24,7 @@ use crate::turn::{Turn, micros};
 
 /// No distance explains a circuit that takes longer to open.
 const CRAWL: Duration = Duration::from_secs(2);
+const AFTER_AN_OLD_PLAN: Duration = Duration::from_millis(700);
 
 impl Core {
     /// Handles the circuits' events. Returns whether any of them calls for more decisions.
@@ -179,15 +180,22 @@ impl Core {
                 self.lease_declined(self.circuits[id].endpoint, turn);
             }
             Down::Plan { nonce, answer } if self.progress.awaits(nonce) => {
-                let mut snapshot = 0;
+                let (used, mut admitted) = (self.leases.newest(), Err(BadHead::UnknownSigner));
                 match answer.map(|answer| {
-                    answer.check(|head| turn.shared.heads.verify(head).inspect(|it| snapshot = it.number))
+                    answer.check(|head| {
+                        admitted = turn.shared.heads.admit(head, used);
+                        admitted.ok()
+                    })
                 }) {
+                    // A planner has answered, and her lease will say what is wrong with the bureau, if anything still is.
+                    Some(None) if matches!(admitted, Err(BadHead::Rewound { .. })) => {
+                        self.progress.ask_anew(turn.back_off(AFTER_AN_OLD_PLAN, 0, AFTER_AN_OLD_PLAN));
+                    }
                     // One that the snapshot does not bear out is as good as lost.
                     Some(None) => self.ask_for_keys(id, turn),
                     checked => {
                         if matches!(checked, Some(Some(Answer::Plan(_) | Answer::PlanTo(..)))) {
-                            self.listed.plan = snapshot;
+                            self.listed.plan = admitted.map_or(0, |head| head.number);
                         }
                         self.take_answer(checked.flatten(), turn);
                     }
@@ -214,7 +222,8 @@ impl Core {
             }
             Down::Contacts(_) if self.dialer.stale => _ = self.dialer.unvouched_since.get_or_insert(turn.now),
             Down::VouchedContacts(sent) => {
-                sent.check(|head| turn.shared.heads.verify(head))
+                let used = self.leases.newest().max(self.dialer.invited_at());
+                sent.check(|head| turn.shared.heads.admit(head, used).ok())
                     .into_iter()
                     .for_each(|it| self.take_contacts(it, turn));
             }

@@ -107,7 +107,7 @@ impl Core {
 
     pub(super) fn follow_keys(&mut self, later: &[Succession], head: &SignedHead, turn: &mut Turn) {
         let known = turn.shared.keys().operator();
-        turn.shared.heads.verify_after(later, head);
+        turn.shared.heads.follow(later, head);
         if turn.shared.keys().operator() != known {
             self.renewal.ask_again();
             self.progress.rerouted();

@@ -4,13 +4,14 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use alibi_base::{Private, Stamp};
-use alibi_proof::{Point, Policy};
+use alibi_proof::{Borders, Point, Policy};
 
 use super::state::{Core, Phase, Status};
-use crate::Bureaus;
 use crate::attempt::PATIENCE;
+use crate::routing::circuit::Circuit;
 use crate::slot::Slot;
 use crate::turn::{Action, DriverState, Turn};
+use crate::{Bureaus, Consent, Profile};
 
 impl Core {
     /// Takes no more offers; then, once those in hand are done, signs the session's count.
@@ -35,11 +36,34 @@ impl Core {
 
     /// Round trips that have left finish under the old policy; the rest take the new one.
     pub fn set_policy(&mut self, policy: Policy, now: Stamp, shared: &mut DriverState) {
-        if policy != self.profile.policy {
-            self.profile.policy = policy;
+        self.amend(Profile { policy, ..self.profile.clone() }, now, shared);
+    }
+
+    /// Takes another profile's policy, bounds, consents, timing and counts, and keeps to the bureaus that both allow.
+    ///
+    /// No more payload leaves on the old terms. Without her consent, what is waived already stays so, and no more is.
+    pub fn amend(&mut self, new: Profile, now: Stamp, shared: &mut DriverState) {
+        let (turn, own) = (&mut Turn::new(now, shared), &mut self.profile);
+        let is_replanned = (&own.policy, own.bounds(), own.timing, own.start_anywhere)
+            != (&new.policy, new.bounds(), new.timing, new.start_anywhere);
+        let is_hidden_anew = (own.bounds(), own.start_anywhere) != (new.bounds(), new.start_anywhere);
+        match [own.anyway, new.anyway].map(|it| it != Consent::None) {
+            [true, false] => own.waived = self.waiving.waived.clone(),
+            [false, true] => own.waived = new.waived,
+            _ => {}
+        }
+        own.waived.areas &= own.policy.areas == new.policy.areas;
+        (own.policy, own.bounds, own.anyway) = (new.policy, new.bounds, new.anyway);
+        (own.timing, own.start_anywhere) = (new.timing, new.start_anywhere);
+        (own.max_unproved, own.stop_after) = (new.max_unproved, new.stop_after);
+        self.counts.limit(own.max_unproved, own.stop_after);
+        self.heed_counts(turn);
+        if is_hidden_anew {
             self.dialer.hide_from(Some(self.profile.hidden_from()));
-            let turn = &mut Turn::new(now, shared);
+        }
+        if is_replanned {
             self.start_over(turn);
+            self.close_out_of_bounds();
             // No count of a never-twice session may ever have faded.
             if self.profile.policy.never_twice && self.counts.has_faded() {
                 self.close_session(turn);
@@ -47,14 +71,45 @@ impl Core {
                 self.counts.new_session();
             }
         }
+        let bureaus = self.profile.bureaus.within(&new.bureaus);
+        if bureaus != self.profile.bureaus {
+            self.keep_among(bureaus, turn);
+        }
+    }
+
+    /// A circuit that she has left would go on showing her address to its entry, and her receipts to its bureau.
+    fn close_out_of_bounds(&mut self) {
+        let (dialer, bounds) = (&self.dialer, self.profile.bounds());
+        let Ok(regions) = Borders::current().regions(bounds) else { return };
+        let is_out = |circuit: &Circuit| {
+            dialer.bureaus().any(|it| it.peer.key == circuit.endpoint && regions.touches(it.place))
+                || match &circuit.proving {
+                    Some(proving) => proving.hops.iter().any(|hop| regions.touches(hop.disc())),
+                    None => !dialer.is_door(&circuit.entry.key),
+                }
+        };
+        self.circuits.iter_mut().filter(|circuit| is_out(circuit)).for_each(Circuit::close);
+    }
+
+    /// Takes word that the driver has other keys. No more payload leaves on the word of the old ones.
+    pub fn keys_changed(&mut self) {
+        self.leases.forget();
+        self.listed = Default::default();
+        self.renewal.forget_asks();
+        self.renewal.ask_again();
+        self.dialer.stale = true;
     }
 
     /// From now on, nothing goes to any bureau but this.
     pub fn keep_to(&mut self, bureau: &str, now: Stamp, shared: &mut DriverState) {
-        self.profile.bureaus = Bureaus::one(bureau);
+        self.keep_among(Bureaus::one(bureau), &mut Turn::new(now, shared));
+    }
+
+    fn keep_among(&mut self, bureaus: Bureaus, turn: &mut Turn) {
+        self.profile.bureaus = bureaus;
         self.list_bureaus();
         if self.progress.goal().is_none_or(|goal| !self.is_her_bureau(goal.endpoint)) {
-            self.start_over(&mut Turn::new(now, shared));
+            self.start_over(turn);
         }
     }
 

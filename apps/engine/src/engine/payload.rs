@@ -115,7 +115,7 @@ impl Core {
     /// The circuit on which payload may leave now, or what is being waited for.
     fn ready_circuit(&self, turn: &Turn) -> Result<LinkId, Refusal> {
         if turn.shared.store_failing {
-            return Err(Refusal::Storage);
+            return Err(turn.shared.unread.clone().map_or(Refusal::Storage, Refusal::HomeUnread));
         }
         self.control()
             .ok_or_else(|| self.dialer.trouble(self.is_ipv6_only(), turn.now).unwrap_or(Refusal::NoCircuit))?;

@@ -204,6 +204,11 @@ impl Core {
         !self.offers.waiting.is_empty() || self.circuits.iter().any(|it| it.has_flights() && it.wire.has_unsent())
     }
 
+    /// Whether a plan, contacts or a sign may come, which must be no older than what those commands have used.
+    pub fn seeks_relays(&self) -> bool {
+        matches!(self.progress.activity, Activity::Asking { .. }) || self.dialer.stale || self.dialer.is_cut_off
+    }
+
     pub(super) fn has_round_trips(&self) -> bool {
         !self.offers.waiting.is_empty() || self.circuits.have_flights()
     }

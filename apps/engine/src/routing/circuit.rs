@@ -192,7 +192,8 @@ pub fn no_queue(slack: &Slack) -> Duration {
 /// What a circuit that is to carry payload is built from.
 pub struct Draw<'a> {
     pub session: &'a Session,
-    pub policy: &'a Policy,
+    /// Her policy, and her [bounds](crate::Profile::bounds).
+    pub policies: [&'a Policy; 2],
     /// Its relays, and then its endpoint.
     pub nodes: &'a [Entry],
     pub choice: Choice,
@@ -232,10 +233,10 @@ impl Circuit {
         credential: Option<Credential>,
         turn: &mut Turn,
     ) -> Result<Self, Reason> {
-        let (Draw { session, policy, nodes, choice, tuning, slack }, hello) =
+        let (Draw { session, policies, nodes, choice, tuning, slack }, hello) =
             (draw, hello(identity, credential, turn.shared.sender));
         let (course, wire) =
-            Course::build(session.record(), policy, nodes, tuning, turn.now, &mut turn.shared.random, hello)?;
+            Course::build(session.record(), policies, nodes, tuning, turn.now, &mut turn.shared.random, hello)?;
         let proving = Proving::new(course, nodes, choice);
         let entry = nodes[0].as_entry(tuning.ipv6_only).ok_or(Reason::PastLimits)?;
         Ok(Self::new(

@@ -191,6 +191,15 @@ impl Dialer {
         dialer
     }
 
+    /// The snapshot that her invitation is from.
+    pub fn invited_at(&self) -> u64 {
+        self.invited.snapshot
+    }
+
+    pub fn is_door(&self, relay: &PublicKey) -> bool {
+        self.doors.iter().any(|(door, _)| door.key == *relay)
+    }
+
     pub fn hide_from(&mut self, hiding: Option<Hiding>) {
         (self.hidden_from, self.nowhere_to_go) = (hiding, None);
         self.outdate_calls();

@@ -89,7 +89,8 @@ impl Knock {
                             self.outcome.get_or_insert(accepted.then_some(()).ok_or(not_enrolled.clone()));
                         }
                         (Ok(Down::VouchedContacts(sent)), Errand::Contacts) => {
-                            self.contacts = sent.check(|head| turn.shared.heads.verify(head));
+                            self.contacts =
+                                sent.check(|head| turn.shared.heads.admit(head, self.dialer.invited_at()).ok());
                             self.outcome.get_or_insert(Ok(()));
                         }
                         _ => {}

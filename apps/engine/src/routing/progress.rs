@@ -125,8 +125,13 @@ impl Progress {
 
     /// Lets a request whose circuit is gone be made again at once.
     pub fn rerouted(&mut self) {
+        self.ask_anew(Stamp::default());
+    }
+
+    /// Has the request be made again at this time, with no try counted against it.
+    pub fn ask_anew(&mut self, at: Stamp) {
         if let Activity::Asking { asks, until, .. } = &mut self.activity {
-            (*asks, *until) = (0, Stamp::default());
+            (*asks, *until) = (0, at);
         }
     }
 

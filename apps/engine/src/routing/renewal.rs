@@ -180,8 +180,7 @@ impl Renewal {
         let before = leases.latest(turn.now);
         let taken = leases.answered(lease, &mut turn.shared.heads);
         self.fault = match taken {
-            Err(BadLease::UnknownSigner) => Some(Refusal::UnknownSigner),
-            Err(BadLease::Rewound { used, offered }) => Some(Refusal::Rewound { used, offered }),
+            Err(BadLease::Head(fault)) => Some(fault.into()),
             _ => None,
         };
         self.wants_read &= !is_fresh;

@@ -98,6 +98,9 @@ pub struct Item {
     /// Her saved policy at that time. Release 0.7.0 did not keep it, and it is then empty.
     #[serde(skip)]
     saved_then: Policy,
+    /// Her saved counts at that time, which its terms may exceed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    saved_counts: Option<Settings>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -296,12 +299,14 @@ impl Item {
         Label { kind: Kind::Fetched, id: self.id, shelf }
     }
 
-    /// Under the terms of its posting. Once it is stored, and is only asked after, that also avoids whatever she has
-    /// forbidden since, which her consent does not cover. It names neither the item nor its story.
+    /// Under the terms of its posting, but by no relay in what she has forbidden since. Once it is stored, and is only asked
+    /// after, that is proved too, and her consent does not cover it. It names neither the item nor its story.
     pub(super) fn profile(&self, reporter: &Reporter, bureau: Option<&str>) -> Result<Profile, BadInput> {
         let Settings { steady, start_anywhere, .. } = reporter.settings;
         let settings = Settings { steady, start_anywhere, ..self.terms.clone() };
         let mut profile = Reporter { settings, ..reporter.clone() }.profile(Settings::default(), None)?;
+        let then = Settings { policy: Some(self.saved_then.clone()), ..self.saved_counts.clone().unwrap_or_default() };
+        reporter.settings.tighten(&mut profile, &then, true);
         if let (State::Stored { bureau: at, .. }, Some(mut added)) = (&self.state, reporter.settings.policy.clone()) {
             added.never.retain(|country| !self.saved_then.never.contains(country));
             added.areas.retain(|area| !self.saved_then.areas.contains(area));
@@ -363,6 +368,13 @@ impl Entry {
             begun_at: None,
             stored_as: None,
             saved_then: reporter.settings.policy.clone().unwrap_or_default(),
+            saved_counts: Some(&reporter.settings)
+                .map(|&Settings { max_unproved, stop_after, .. }| Settings {
+                    max_unproved,
+                    stop_after,
+                    ..Settings::default()
+                })
+                .filter(|counts| *counts != Settings::default()),
             terms: Settings {
                 bureau: Some(profile.bureaus.to_string()),
                 max_unproved: profile.max_unproved,

@@ -59,6 +59,7 @@ pub async fn run(Forecast { from, link, home, way_in, json, policy }: &Forecast)
     let profile = Profile {
         hint: Some(Disc::coarse(place.point).centre.into()),
         bureaus: Bureaus::Any,
+        bounds: reporter.settings.policy.clone(),
         purpose: Purpose::Forecast(last_mile),
         ..reporter.profile(Settings { policy: policy.given(&reporter.settings)?, ..Settings::default() }, None)?
     };

@@ -115,13 +115,9 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
     let old_relays = if asked.forget_relays { OldRelays::Forget } else { OldRelays::Keep };
     let mut joined = alibi_client::join_anew(home.clone(), key.clone(), &invitation, old_relays, change, set_up);
     if asked.way_in.turns_to_landmark(&joined, false) {
-        let saved =
-            if was_in_use { Reporter::open_with(home.clone(), key.clone())?.settings } else { Settings::default() };
-        invitation.contacts = alibi_client::find_hosts(
-            &invitation.contacts,
-            change(&saved)?.hidden_from().as_ref(),
-            &(&invitation.network).into(),
-        )?;
+        let in_use = was_in_use.then(|| Reporter::open_with(home.clone(), key.clone())).transpose()?;
+        let hiding = change(&in_use.as_ref().map(|it| it.settings.clone()).unwrap_or_default())?.hidden_from();
+        invitation.contacts = alibi_client::find_invited_hosts(&invitation, hiding.as_ref(), in_use.as_ref())?;
         joined = alibi_client::join_anew(home, key, &invitation, old_relays, change, set_up);
     }
     let reporter = joined?;
@@ -214,6 +210,11 @@ pub fn settings(asked: Defaults) -> anyhow::Result<ExitCode> {
     }
     if *steady == Some(true) {
         writeln!(stdout(), "Steady: you have stated that nothing pauses, snapshots or migrates this machine")?;
+    } else if reporter.is_steady_elsewhere()? {
+        writeln!(
+            stdout(),
+            "Steady: your statement does not name this machine; give --steady again if it is true here"
+        )?;
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -109,9 +109,9 @@ impl Node {
         self.delays = Traffic::ALL.map(|traffic| if is_relay { ticks(self.delay_us(traffic)) } else { 0 });
     }
 
-    /// Whether a country's region holds its claimed place.
+    /// Whether it may be in a country's region.
     pub fn is_in(&self, country: Country) -> bool {
-        let (borders, place) = (Borders::current(), self.entry.place().into());
+        let (borders, place) = (Borders::current(), self.entry.disc());
         let work_out = || borders.regions(&Policy::new([country], false)).is_ok_and(|region| region.touches(place));
         let index = borders.countries().binary_search(&country).unwrap_or(usize::MAX);
         let (Some(word), shift) = (self.countries.get(index / 32), 2 * (index % 32)) else { return work_out() };

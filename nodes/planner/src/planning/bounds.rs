@@ -235,12 +235,12 @@ impl<'a> Bounds<'a> {
         self.forbidden.as_ref().is_some_and(|regions| regions.touches(disc))
     }
 
-    /// The same for a relay's claimed place.
+    /// The same for any place at which a relay may be.
     pub fn forbids_relay(&self, relay: &Node) -> bool {
         match self.policy.areas[..] {
-            _ if planted(Fault::WaivedRelays) => self.rules_out(relay.entry.place().into()),
+            _ if planted(Fault::WaivedRelays) => self.rules_out(relay.entry.disc()),
             [] => self.policy.never.iter().any(|&country| relay.is_in(country)),
-            _ => self.forbids(relay.entry.place().into()),
+            _ => self.forbids(relay.entry.disc()),
         }
     }
 

@@ -53,6 +53,7 @@ impl Reporter {
             item: None,
             first_day: Default::default(),
             purpose: Default::default(),
+            bounds: None,
             start_anywhere: false,
             local_ip: Some(Private(self.address.into())),
         }

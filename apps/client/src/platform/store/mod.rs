@@ -4,19 +4,20 @@
 mod commits;
 mod disk;
 mod ledger;
+mod newest;
 mod others;
 mod released;
 #[cfg(test)]
 mod upgrade_tests;
 
 use std::io;
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use alibi_base::PublicKey;
+use alibi_base::{Home, PublicKey, codec};
 pub use alibi_engine::{Kept, Slot};
 use foldhash::HashMap;
 use ledger::{Changes, Ledger};
@@ -39,6 +40,8 @@ struct Pending {
     hurry: Condvar,
     durable: AtomicU64,
     writable: AtomicBool,
+    /// Where [`newest`] notes each snapshot again.
+    notes: OnceLock<PathBuf>,
 }
 
 #[derive(Default)]
@@ -84,6 +87,11 @@ impl Store {
         queue.last_ticket
     }
 
+    /// From now on each snapshot's number is noted twice. Returns the newest that is.
+    pub fn note_snapshots_in(&self, home: &Home) -> io::Result<u64> {
+        newest::read(self.shared.notes.get_or_init(|| notes_folder(home)))
+    }
+
     pub fn durable(&self) -> u64 {
         self.shared.durable.load(Ordering::Acquire)
     }
@@ -106,6 +114,15 @@ impl Store {
     }
 }
 
+fn notes_folder(home: &Home) -> PathBuf {
+    home.path().join("newest")
+}
+
+pub fn newest_snapshot(home: &Home, client: PublicKey) -> io::Result<u64> {
+    let stored = peek(&home.data(), client, Slot::Snapshot)?.map(|bytes| codec::decode::<u64>(&bytes)).transpose();
+    Ok(stored.map_err(io::Error::other)?.unwrap_or(0).max(newest::read(&notes_folder(home))?))
+}
+
 impl Drop for Store {
     fn drop(&mut self) {
         if let Err(error) = self.close() {
@@ -115,6 +132,12 @@ impl Drop for Store {
 }
 
 impl Pending {
+    fn note_snapshot(&self, changes: &Changes) -> io::Result<()> {
+        let Some(folder) = self.notes.get() else { return Ok(()) };
+        let numbers = changes.iter().filter(|((_, slot), _)| *slot == Slot::Snapshot).flat_map(|(_, value)| value);
+        numbers.flat_map(|value| codec::decode(value)).try_for_each(|number| newest::note(folder, number))
+    }
+
     fn write_until_closed(&self, mut ledger: Ledger, committed: impl Fn()) -> io::Result<()> {
         let mut has_warned = false;
         loop {
@@ -130,10 +153,11 @@ impl Pending {
             queue.urgent = false;
             drop(queue);
 
+            let noted = self.note_snapshot(&changes);
             let outcome = ledger.commit(changes);
             let is_news = outcome.is_ok() && self.durable.swap(ticket, Ordering::Release) != ticket;
             let trouble = outcome.as_ref().err().map(ToString::to_string);
-            let trouble = trouble.or_else(|| ledger.reserve().err().map(|why| why.to_string()));
+            let trouble = trouble.or_else(|| noted.and(ledger.reserve()).err().map(|why| why.to_string()));
             let is_writable = trouble.is_none();
             if self.writable.swap(is_writable, Ordering::Relaxed) != is_writable || is_news {
                 committed();

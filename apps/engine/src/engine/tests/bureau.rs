@@ -42,6 +42,8 @@ pub struct Bureau {
     pub cut_off_since: Option<Stamp>,
     /// The older snapshot that it gives to a request that does not insist on a new read.
     pub lags_at: Option<u64>,
+    /// The older snapshot under which it gives plans and contacts.
+    pub vouches_at: Option<u64>,
     /// The circuit key of its process.
     pub process: [u8; 32],
     /// The first circuit that asks for a lease ends at another instance, whose clock is far ahead.
@@ -183,7 +185,7 @@ impl Bureau {
             ),
             Up::VouchedContacts => {
                 let named = self.named.as_ref().unwrap_or(&self.listed).iter();
-                let listed = Volunteers::new(self.head(self.snapshot).0, named.clone());
+                let listed = Volunteers::new(self.head(self.vouches_at.unwrap_or(self.snapshot)).0, named.clone());
                 (
                     Down::VouchedContacts(VouchedContacts::new(Contacts::sample(named, 0), &listed).into()),
                     Duration::ZERO,
@@ -254,8 +256,10 @@ impl Bureau {
             .collect();
         let plan = Plan { relays: self.planned.clone(), routes };
         let answer = self.instead.clone().unwrap_or(Answer::Plan(plan));
-        let volunteers =
-            Volunteers::new(self.head(self.snapshot).0, self.claimed.as_ref().unwrap_or(&self.listed).iter());
+        let volunteers = Volunteers::new(
+            self.head(self.vouches_at.unwrap_or(self.snapshot)).0,
+            self.claimed.as_ref().unwrap_or(&self.listed).iter(),
+        );
         (!self.planner_down).then(|| Box::new(Vouched::new(answer, &volunteers)))
     }
 

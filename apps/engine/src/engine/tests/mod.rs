@@ -1,6 +1,7 @@
 //! The client's promises, on virtual time against real relays. Every test replays from its seed.
 
 mod absences;
+mod amending;
 mod anyway;
 mod bureau;
 mod causes;
@@ -14,6 +15,7 @@ mod home;
 mod instances;
 mod keys;
 mod links;
+mod older;
 mod places;
 mod printing;
 mod rebuilt;

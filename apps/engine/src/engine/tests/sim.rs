@@ -191,6 +191,7 @@ impl Sim {
             bureaus: crate::Bureaus::one("paris"),
             contacts: Arc::new(Contacts { snapshot: bureau.snapshot, ..Contacts::sample(bureau.listed.iter(), seed) }),
             policy: Policy::new(["CN".parse().unwrap()], false),
+            bounds: None,
             start_anywhere: false,
             max_unproved: Some(3),
             stop_after: None,

@@ -58,7 +58,7 @@ impl Directions {
         is_old: impl Fn(u64, &Bureau) -> bool,
         turn: &mut Turn,
     ) -> Option<Bureau> {
-        self.check_answers(turn);
+        self.check_answers(newest_used, turn);
         let floor = Some(newest_used).filter(|&number| number > 0).or(self.newest_shown);
         let found = self.guides.iter().find_map(|guide| match &guide.step {
             Step::Names(bureau) if guide.snapshot? >= floor? && !is_old(guide.snapshot?, bureau) => {
@@ -74,10 +74,12 @@ impl Directions {
         found
     }
 
-    fn check_answers(&mut self, turn: &mut Turn) {
+    fn check_answers(&mut self, newest_used: u64, turn: &mut Turn) {
         for guide in &mut self.guides {
             let Step::Answered(sign) = &guide.step else { continue };
-            let read = signpost::read_bureau(sign, |after, head| turn.shared.heads.verify_after(after, head));
+            let read = signpost::read_bureau(sign, |after, head| {
+                turn.shared.heads.follow(after, head).admit(head, newest_used).ok()
+            });
             guide.snapshot = read.as_ref().map(|(number, _)| *number).or(guide.snapshot);
             guide.step = read.map_or(Step::Idle, |(_, bureau)| Step::Names(bureau));
         }
