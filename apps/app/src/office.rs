@@ -340,15 +340,14 @@ impl Host for Office {
             }),
             News::Arrived(_) | News::MayHaveArrived => {}
             News::Fetched => {
-                let disowned = self.reporter().ok().and_then(|reporter| alibi_newsroom::disownings::known(&reporter));
-                self.show(|view| {
-                    let known = view.home.iter().flat_map(|home| &home.items).find(|known| known.id == item.id);
-                    view.fetched.push(Posted::of(
-                        item,
-                        known.map(|it| it.opening.clone()).unwrap_or_default(),
-                        disowned.as_ref(),
-                    ));
-                });
+                // If her home cannot be read, the next look says so.
+                if let Ok(Ok(disowned)) = self.reporter().map(|reporter| alibi_newsroom::disownings::known(&reporter)) {
+                    self.show(|view| {
+                        let known = view.home.iter().flat_map(|home| &home.items).find(|known| known.id == item.id);
+                        let opening = known.map(|it| it.opening.clone()).unwrap_or_default();
+                        view.fetched.push(Posted::of(item, opening, disowned.as_ref()));
+                    });
+                }
                 self.look();
                 self.expect_replies.notify_one();
             }

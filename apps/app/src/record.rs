@@ -75,7 +75,7 @@ pub fn find(reporter: &Reporter, id: ItemId) -> anyhow::Result<Recorded> {
 }
 
 pub fn open(reporter: &Reporter, id: ItemId) -> anyhow::Result<Opened> {
-    let (recorded, disowned) = (find(reporter, id)?, disownings::known(reporter));
+    let (recorded, disowned) = (find(reporter, id)?, disownings::known(reporter)?);
     let certificate = recorded.certificate().map(|certificate| {
         certificate.check(&reporter.network, disowned.as_ref()).map(|it| it.to_string()).map_err(|why| why.to_string())
     });

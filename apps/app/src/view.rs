@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use alibi_client::{Refusal, Reporter, passphrase};
-use alibi_newsroom::mail::{Fallen, Fetched, Item, Mailbox, Outbox, Reply, State};
+use alibi_newsroom::mail::{Fallen, Fetched, Item, Mailbox, Outbox, Reply, Shown};
 use alibi_places::describe;
 use alibi_proof::{Country, Policy, Waiver};
 use alibi_protocol::mail::ItemId;
@@ -84,7 +84,7 @@ pub struct Posted {
     anyway: bool,
     waived: Option<Waiver>,
     would_waive: Option<Waiver>,
-    state: State,
+    state: Shown,
     /// Whether it waits because nothing answered.
     is_offline: bool,
     has_left: bool,
@@ -136,7 +136,7 @@ impl Posted {
     pub fn of(item: &Item, opening: String, disowned: Option<&Disowned>) -> Self {
         let Item { id, story, posted_ms, files, files_bytes, .. } = item.clone();
         let state = item.state_to_show(disowned);
-        let is_offline = state == State::Waiting { trouble: Some(Refusal::NoRelayAnswers.to_string()) };
+        let is_offline = state == Shown::Waiting { trouble: Some(Refusal::NoRelayAnswers.to_string()) };
         Self {
             id,
             story,

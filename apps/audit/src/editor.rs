@@ -144,12 +144,14 @@ impl Editor {
         let with_eve = Losses { from: eve(filter), to: filter.to };
         let days = Filter { from: with_eve.from, to: with_eve.to, ..Filter::default() };
         if let Some(forgotten) = self.shards.forgotten().filter(|it| it.touches(&days)) {
-            tally.fault(Fault::NewWitnesses, || format!("the operator founded a new set on {}", forgotten.to));
+            tally.fault_until(forgotten.to, Fault::NewWitnesses, || {
+                format!("the operator founded a new set on {}", forgotten.to)
+            });
         }
         let (losses, unheard_bureaus) = self.shards.losses(with_eve).await?;
         tally.unheard(unheard_bureaus);
         for (shard, loss) in losses {
-            tally.fault(Fault::Restored, || format!("shard {shard}: {loss}"));
+            tally.fault_until(loss.to, Fault::Restored, || format!("shard {shard}: {loss}"));
         }
         self.read(&pinned, filter, &mut tally, &mut show).await?;
         // A session may begin before the first day, or end after the last. Even a closed one may have a later receipt.
@@ -217,7 +219,7 @@ impl Editor {
                 .examples
                 .iter_mut()
                 .for_each(|it| *it += ", which may have opened sessions that went on the next day");
-            audit.adopt(Fault::Pruned, pruned);
+            audit.adopt(eve, Fault::Pruned, pruned);
         }
         Ok(unclosed)
     }
@@ -260,7 +262,7 @@ impl Editor {
             reading.push_back(shard);
             // When only named sessions are sought, what pruning took from them shows as a gap.
             if let Some(record) = batch.pruned().filter(|_| filter.sessions.is_none()) {
-                tally.fault(Fault::Pruned, || record.pruned.to_string());
+                tally.fault_until(record.pruned.day, Fault::Pruned, || record.pruned.to_string());
             }
             count(&batch, self, tally, show)?;
             // Freeing a page takes a good part of the time that counting it does.

@@ -76,6 +76,8 @@ pub enum Event {
     Bell { stream: u64 },
     /// The answer to an inquiry, and the anchors that have timed this session's item in its Proved round trips.
     Findings(Box<Findings>, BTreeSet<KeyStart>),
+    /// The log has saved her word that a bureau has every piece of her item.
+    HandedOver,
     /// Her streams should size their round trips anew.
     Flow(Flow),
     /// The answer for a client whose purpose is a forecast.

@@ -6,7 +6,7 @@ use std::io::{BufRead, Read};
 use alibi_base::{BadInput, Hash, PublicKey};
 use alibi_proof::{Reason, Speed, Verdict};
 use alibi_records::receipts::{
-    Body, Circuit, Claim, ClaimId, Cosigners, Filter, Line, Matcher, Permit, Run, SessionId, Verified, Verifier,
+    Body, Circuit, Claim, ClaimId, Cosigners, Day, Filter, Line, Matcher, Permit, Run, SessionId, Verified, Verifier,
 };
 use alibi_records::{Disowned, Network};
 use foldhash::HashMap;
@@ -422,6 +422,9 @@ impl Opened {
             return Err("the bundle was not sealed by the editor who read its receipts");
         }
         self.tally.unheard(stated.unheard_bureaus.clone());
+        // Up to 0.9.0, a report did not date such a fault.
+        let may_lack = stated.faults.keys().any(|fault| fault.may_hide_receipts());
+        self.tally.lacks_until(may_lack.then(|| stated.lacks_until.unwrap_or(Day(u16::MAX))));
         let mut report = self.tally.report();
         // The rest follows from these, by rules and borders that a later release may make stricter.
         let figures = |report: &Report| {
@@ -449,9 +452,6 @@ impl Opened {
             report.faults.retain(|fault, found| is_beyond_lists(fault, found) || !stated.faults.contains_key(fault));
             (report.misses, report.speeds) = (stated.misses, stated.speeds);
             (report.all_avoided, report.items_with_content_proved) = Default::default();
-        }
-        if stated.faults.keys().any(|fault| fault.may_hide_receipts()) {
-            report.items_with_content_proved = 0;
         }
         // It keeps every other fault that it was sealed with. Some were seen at the log, and the receipts cannot show them.
         report.shifts = stated.shifts;

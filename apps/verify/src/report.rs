@@ -139,6 +139,9 @@ pub struct Report {
     /// The countries that every Proved round trip avoided.
     pub all_avoided: BTreeSet<Country>,
     pub faults: BTreeMap<Fault, Finding>,
+    /// The last day of which those may hide receipts. An item that began later is not in doubt for them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lacks_until: Option<Day>,
     /// The bureaus of which an instance could not be asked whether the log has all that it saved there.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub unheard_bureaus: BTreeSet<String>,

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use alibi_base::PublicKey;
 use alibi_proof::{Country, Reason, Speed, Verdict, Waiver};
 use alibi_records::receipts::{
-    Body, Circuit, Claim, ClaimId, Content, Context, Day, FIRST_LENT_OPENING, Filter, ItemMark, SessionId, Shift,
-    UNKNOWN_COUNT, same_story,
+    Attempts, Body, Circuit, Claim, ClaimId, Context, Day, Doubt, FIRST_LENT_OPENING, Filter, ItemMark, SessionId,
+    Shift, UNKNOWN_COUNT, same_story,
 };
+use alibi_records::verdict::Testimony;
 use foldhash::HashMap;
 
 use crate::report::EXAMPLES;
@@ -56,6 +57,7 @@ struct Session {
     item: Option<ItemMark>,
     /// That item's. With none, it may have had attempts on any day.
     first_day: Option<Day>,
+    retires_its_tag: bool,
     needs_every_receipt: bool,
     waived: Waiver,
     receipts: Standing<Kind>,
@@ -177,13 +179,24 @@ impl Tally {
     }
 
     pub fn fault(&mut self, fault: Fault, example: impl FnOnce() -> String) {
+        self.fault_until(Day(u16::MAX), fault, example);
+    }
+
+    /// The same, for one that can hide no receipt of a day after this.
+    pub fn fault_until(&mut self, last_day: Day, fault: Fault, example: impl FnOnce() -> String) {
+        self.lacks_until(fault.may_hide_receipts().then_some(last_day));
         self.report.note(fault, 1, example);
     }
 
-    /// Takes a fault that another tally has found.
-    pub fn adopt(&mut self, fault: Fault, Finding { count, examples }: Finding) {
+    /// Takes the last day of which the log may lack receipts.
+    pub fn lacks_until(&mut self, last_day: Option<Day>) {
+        self.report.lacks_until = self.report.lacks_until.max(last_day);
+    }
+
+    /// Takes a fault that another tally has found, of no day after this.
+    pub fn adopt(&mut self, last_day: Day, fault: Fault, Finding { count, examples }: Finding) {
         let unnamed = count.saturating_sub(examples.len() as u64);
-        examples.into_iter().for_each(|example| self.fault(fault, || example));
+        examples.into_iter().for_each(|example| self.fault_until(last_day, fault, || example));
         self.report.faults.entry(fault).or_default().count += unnamed;
     }
 
@@ -196,6 +209,7 @@ impl Tally {
                 story: circuit.context().session.story.clone(),
                 item,
                 first_day: circuit.context().session.first_day,
+                retires_its_tag: circuit.context().session.retires_its_tag(),
                 needs_every_receipt: circuit.context().needs_every_receipt(),
                 waived: circuit.context().session.waived.clone(),
                 receipts,
@@ -279,19 +293,7 @@ impl Tally {
         if !report.tolerance.allows_cut(unaccepted, sessions.len() as u64) {
             report.faults.insert(Fault::Unclosed, report.cut.clone());
         }
-        let is_log_whole = !report.faults.keys().any(|fault| fault.may_hide_receipts());
-        let mut items = BTreeMap::new();
-        for (item, session) in sessions.iter().filter_map(|(_, session)| Some((session.item?, session))) {
-            let (content, has_proof) = items.entry(item).or_insert((Content::Proved, false));
-            // An earlier attempt may lie before the days that were read.
-            *content =
-                session.content().under(&session.waived).given(report.scope.from <= session.first_day).min(*content);
-            *content = content.given(report.unheard_bureaus.is_empty() || !session.needs_every_receipt);
-            *has_proof |= session.receipts.counts().any(|(kind, _)| kind.is_proved);
-        }
-        let is_proved = |(content, has_proof): &&(Content, bool)| content.given(*has_proof && is_log_whole).is_proved();
-        report.items = items.len() as u64;
-        report.items_with_content_proved = items.values().filter(is_proved).count() as u64;
+        (report.items, report.items_with_content_proved) = count_items(sessions.iter().map(|(_, it)| it), &report);
         report.waived = sessions.iter().fold(Waiver::default(), |all, (_, session)| all.and(&session.waived));
         report.sessions = sessions.len() as u64;
         report.reporters = sessions.iter().map(|(_, session)| session.reporter).collect::<BTreeSet<_>>().len() as u64;
@@ -376,6 +378,22 @@ impl Failures {
     }
 }
 
+/// How many items the sessions carry, and of how many the content is Proved. One that has had several tags counts by its last.
+fn count_items<'a>(sessions: impl Iterator<Item = &'a Session>, report: &Report) -> (u64, u64) {
+    let mut items = BTreeMap::<ItemMark, (Attempts, Waiver, bool)>::new();
+    for (item, session) in sessions.filter_map(|session| Some((session.item?, session))) {
+        let (attempts, waived, is_retired) = items.entry(item).or_default();
+        (*attempts, *waived) = (attempts.and(session.as_attempt(report)), waived.and(&session.waived));
+        *is_retired |= session.retires_its_tag;
+    }
+    items.retain(|_, (.., is_retired)| !*is_retired);
+    let is_proved = |(attempts, waived, _): &&(Attempts, Waiver, bool)| {
+        let attempts = if attempts.proved == 0 { attempts.doubting(Doubt::NoProof) } else { *attempts };
+        Testimony::from(attempts).facts(waived, None).content_proved
+    };
+    (items.len() as u64, items.values().filter(is_proved).count() as u64)
+}
+
 impl Session {
     /// The highest number that the receipts or any closing count show to have been used.
     fn last(&self) -> Option<u64> {
@@ -383,12 +401,22 @@ impl Session {
         self.receipts.numbers().last().map(|range| *range.end()).max(counted)
     }
 
-    fn content(&self) -> Content {
-        let is_whole = self.counts.first().is_some_and(|&count| self.last() < Some(count)) && self.gaps().is_empty();
-        Content::of(
-            self.receipts.counts().any(|(kind, _)| !kind.leaves_content_proved()),
-            is_whole || !self.needs_every_receipt,
-        )
+    /// As far as this audit shows.
+    fn as_attempt(&self, report: &Report) -> Attempts {
+        let count = |is_proved| self.receipts.counts().filter(|it| it.0.is_proved == is_proved).map(|it| it.1).sum();
+        let lacking = self.gaps().into_iter().map(|(first, last)| (last - first).saturating_add(1));
+        let missing = lacking.fold(0, u64::saturating_add);
+        let missing = self.counts.first().filter(|&&count| self.last() < Some(count)).map(|_| missing);
+        let attempt = Attempts {
+            is_exposed: self.receipts.counts().any(|(kind, _)| !kind.leaves_content_proved()),
+            ..Attempts::of_session(count(true), count(false), missing, self.needs_every_receipt)
+        };
+        // An earlier attempt may be lost, or lie before the days that were read.
+        let may_lack_one =
+            report.scope.from > self.first_day || report.lacks_until.is_some_and(|day| Some(day) >= self.first_day);
+        let is_unheard = !report.unheard_bureaus.is_empty() && self.needs_every_receipt;
+        let doubts = [may_lack_one.then_some(Doubt::Loss), is_unheard.then_some(Doubt::Unheard)];
+        doubts.into_iter().flatten().fold(attempt, Attempts::doubting)
     }
 
     /// The first and last number of each stretch that has no receipt.

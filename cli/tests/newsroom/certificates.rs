@@ -384,7 +384,7 @@ fn a_sender_learns_that_an_anchor_which_timed_her_item_or_an_earlier_attempt_is_
     let again = send();
     assert!(again["ok"] == false && again["content"] == "not_proved", "{again}");
     let told = crate::common::eventually("the log's count", || runtime.block_on(upload.earlier(&line)).ok_or(()));
-    assert!(matches!(told.fall, Some(Fall::Certain(_))), "the attempt in hand counts too: {told:?}");
+    assert!(matches!(told.fall(), Some(Fall::Certain(_))), "the attempt in hand counts too: {told:?}");
 
     crate::disownings::withdraw_the_disowning(&room);
     room.until("outbox --home ana", |told| {

@@ -86,7 +86,7 @@ fn a_files_verdict_covers_every_round_trip_of_the_attempt_in_hand() {
     LOG_PORTS.iter().for_each(|port| room.network.signal(&format!("log-{port}"), Signal::STOP));
     disown_the_tower(&room);
     let told = eventually("an answer", || runtime.block_on(upload.earlier(&line)).ok_or(()));
-    assert!(matches!(told.fall, Some(Fall::Certain(_))), "{told:?}");
+    assert!(matches!(told.fall(), Some(Fall::Certain(_))), "{told:?}");
 }
 
 #[test]

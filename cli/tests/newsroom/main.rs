@@ -24,6 +24,7 @@ mod model;
 mod outbox;
 mod pages;
 mod ported;
+mod put_back;
 mod record;
 mod renaming;
 mod round;

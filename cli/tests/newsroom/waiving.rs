@@ -52,7 +52,7 @@ impl Host for Unprovable {
 }
 
 /// Tends her outbox on such a link, until its one item is stored or is held for its certificate. Returns its id.
-fn tend_unprovably(room: &Newsroom) -> String {
+pub fn tend_unprovably(room: &Newsroom) -> String {
     let ana = Reporter::open(Home::new(room.path("ana"))).unwrap();
     let (outbox, runtime) = (Outbox::of(&ana), tokio::runtime::Runtime::new().unwrap());
     eventually("it goes again, or is held", || {
@@ -67,7 +67,7 @@ fn tend_unprovably(room: &Newsroom) -> String {
 }
 
 /// Puts her outbox back as it was before this work.
-fn forget<T>(room: &Newsroom, work: impl FnOnce() -> T) -> T {
+pub fn forget<T>(room: &Newsroom, work: impl FnOnce() -> T) -> T {
     let [outbox, copy] = ["ana/outbox", "before"].map(|name| room.path(name));
     assert!(Command::new("cp").arg("-a").args([&outbox, &copy]).status().unwrap().success());
     let done = work();
@@ -235,11 +235,12 @@ fn every_command_that_waives_in_asking_after_an_item_says_so() {
     let post = format!("post --home ana --story {STORY} --never {FAR} --accept-proved-content -m Other");
     room.run_until(&post, |ran| ran.code == Some(0) && ran.err.contains("Asking about your items has waived BE"));
 
-    // Only the asking for disowned anchors is left.
+    // Only the asking for disowned anchors is left, and her consent has ended with its item.
     room.add_editor("eric", STORY);
     room.fetch("edna");
     room.until("outbox --home ana", |told| told["items"] == json!([]) && told["kept"] == json!([]));
-    asks_anyway();
+    let told = room.until("outbox --home ana", |told| told["unjudged"].is_string() || told["waived"].is_object());
+    assert!(told["ok"] == false && told["waived"].is_null(), "{told}");
 }
 
 #[test]

@@ -121,7 +121,7 @@ fn an_attempt_that_a_copy_of_her_home_made_at_another_bureau_counts() {
 }
 
 #[test]
-fn a_shard_that_is_down_leaves_the_verdict_open_only_for_an_upload_that_is_resumed() {
+fn a_shard_that_is_down_leaves_a_files_verdict_open_until_it_is_back() {
     let mut bureau = Bureau::start();
     let network = &mut bureau.network;
     write_files(network, &["note", "new"]);
@@ -132,13 +132,15 @@ fn a_shard_that_is_down_leaves_the_verdict_open_only_for_an_upload_that_is_resum
     add_shard(network);
     let first_shard = kill_all(network, "log-710");
     assert!(has_a_gap(send(network, REPORTER, "note", &[])).is_null());
-    is_a_first_attempt(send(network, REPORTER, "new", &[]));
+    assert!(has_a_gap(send(network, REPORTER, "new", &[])).is_null(), "her home may have forgotten an attempt");
 
     first_shard.iter().for_each(|name| network.start_node(name));
     network.await_status("saves to 2 of 2 shards");
     let (code, told) = send(network, REPORTER, "note", &[]);
     assert!(told["earlier"]["sessions"] == 2 && told["bytes"]["unknown"] == 0, "{told}");
     assert_eq!(code == Some(0), told["bytes"]["unproved"] == 0, "{told}");
+    let told = send(network, REPORTER, "new", &[]).1;
+    assert!(told["earlier"]["sessions"] == 1 && told["content"] == "proved", "{told}");
 }
 
 #[test]
@@ -161,7 +163,7 @@ fn a_lone_witness_that_starts_blank_hides_no_attempt_and_new_witnesses_put_it_in
 }
 
 #[test]
-fn an_attempt_that_the_log_and_the_witness_have_lost_spoils_its_upload_and_a_home_without_its_tag_begins_another() {
+fn an_attempt_that_the_log_and_the_witness_have_lost_spoils_its_upload_even_for_a_home_that_has_forgotten_it() {
     let mut bureau = Bureau::start();
     let network = &mut bureau.network;
     write_files(network, &["note"]);
@@ -173,8 +175,8 @@ fn an_attempt_that_the_log_and_the_witness_have_lost_spoils_its_upload_and_a_hom
     blank_witness(network);
     assert_eq!(has_a_gap(send(network, REPORTER, "note", &[]))["doubt"], "loss");
     let another = send(network, "old", "note", &[]);
-    assert_ne!(another.1["stored_as"], first["stored_as"], "it takes over no stored bytes");
-    is_a_first_attempt(another);
+    assert_eq!(another.1["stored_as"], first["stored_as"]);
+    assert_eq!(has_a_gap(another)["doubt"], "loss");
 }
 
 #[test]

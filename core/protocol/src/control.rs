@@ -105,7 +105,7 @@ pub enum Down {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Findings {
     pub item: Option<(ItemTag, Attempts, Grounds)>,
-    /// Whether one of those attempts ended with her word that the item was stored.
+    /// Whether one of those attempts has her word that all of the item has gone to a bureau.
     pub is_delivered: bool,
     /// All that any of them waived.
     pub waived: alibi_proof::Waiver,

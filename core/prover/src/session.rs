@@ -143,6 +143,13 @@ impl Session {
         Some(SignedClaim::new(context, run))
     }
 
+    /// Signs that the same bureau has taken every piece of it.
+    pub fn handover(&self, identity: &Identity) -> Option<SignedClaim> {
+        let context = self.last_context.clone()?;
+        let run = Run::handover(identity, context.hash());
+        Some(SignedClaim::new(context, run))
+    }
+
     /// Signs that one of its circuits has stayed too slow.
     pub fn shift(&self, identity: &Identity, course: &Course, shift: Shift) -> Option<SignedClaim> {
         let context = Some(course.context()).filter(|_| course.session == self.id && !self.is_closed)?;

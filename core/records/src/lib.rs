@@ -23,6 +23,7 @@ mod scope;
 pub mod snapshot;
 mod stored;
 pub mod succession;
+pub mod verdict;
 pub mod volunteers;
 pub mod witness;
 pub mod word;

@@ -8,8 +8,9 @@ use alibi_base::{Hash, Identity, PublicKey, Signature, codec};
 use alibi_proof::{Borders, Disc, Policy, Reason, Speed, Terms, Timing, Timings, Waiver};
 use serde::{Deserialize, Serialize};
 
-use crate::receipts::{Attempts, Content, Day, ItemTag, Link};
+use crate::receipts::{Attempts, Content, Day, Doubt, ItemTag, Link};
 use crate::snapshot::Entry;
+use crate::verdict::Testimony;
 use crate::{Disowned, Network};
 
 const PURPOSE: &str = "alibi word on an item 2";
@@ -129,7 +130,7 @@ impl Word {
     pub const MOST_ANCHORS: usize = 200;
 
     pub fn content(&self) -> Content {
-        self.attempts.content().under(&self.waived)
+        Testimony::from(self.attempts).facts(&self.waived, None).content
     }
 
     /// Whether no later word would better it.
@@ -137,7 +138,8 @@ impl Word {
         /// A sender who was cut off brings her last receipts when she next connects. They are looked for during so many days.
         const OPEN_DAYS: u16 = 30;
         let is_old = self.given_on.0.saturating_sub(self.last_day.0) > OPEN_DAYS;
-        self.attempts.is_counted() || is_old && !self.attempts.awaits_a_bureau()
+        let may_lack_delivery = self.attempts.doubt == Some(Doubt::NoProof);
+        self.attempts.is_counted() && !may_lack_delivery || is_old && !self.attempts.awaits_a_bureau()
     }
 
     /// Whether it shows anything that `other` does not. A later word may show less, after a prune, a loss or a revocation.
@@ -157,12 +159,17 @@ impl Word {
         std::iter::zip(shown(self), shown(other)).any(|(own, other)| own > other)
     }
 
+    pub fn testimony(&self) -> Testimony {
+        Testimony { attempts: self.attempts, grounds: self.grounds() }
+    }
+
     pub fn grounds(&self) -> Grounds {
-        Grounds { anchors: self.rests_on.clone(), last_day: self.last_day, speed: self.speed() }
+        let speed = Worst::speed(&self.circuits, self.left_out, &self.policy);
+        Grounds { anchors: self.rests_on.clone(), last_day: self.last_day, speed }
     }
 
     pub fn speed(&self) -> Speed {
-        Worst::speed(&self.circuits, self.left_out, &self.policy)
+        self.testimony().facts(&self.waived, None).speed
     }
 
     /// Leaves out the circuits with the most time to spare, until it fits.

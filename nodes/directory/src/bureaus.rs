@@ -129,8 +129,15 @@ impl Bureaus {
         self.0.iter().filter_map(|fact| if let Fact::Deposit(kept) = fact { Some(kept) } else { None })
     }
 
-    /// Notes who has come and gone.
-    pub(crate) fn follow(&mut self, roster: &Roster, today: Day) {
+    /// The stints that have ended, and have no last day yet.
+    pub(crate) fn undated(&self, roster: &Roster) -> Vec<Stint> {
+        let gone =
+            self.endpoints().into_values().map(|(stint, _)| stint).filter(|it| bureau_of(&it.0, roster).is_none());
+        gone.filter(|stint| self.last_day(*stint).is_none()).collect()
+    }
+
+    /// Notes who has come, and if the date is known, who has gone.
+    pub(crate) fn follow(&mut self, roster: &Roster, today: impl Into<Option<Day>>) {
         let (known, mut news) = (self.endpoints(), Vec::new());
         for (key, bureau) in roster.nodes().filter_map(|node| Some((node.key, bureau_of(&node.key, roster)?))) {
             let has_ended = |stint: Stint| self.last_day(stint).is_some() || self.0.contains(&Fact::Heard(stint));
@@ -139,8 +146,9 @@ impl Bureaus {
                 last => news.push(Fact::Enrolled((key, last.map_or(0, |(stint, _)| stint.1 + 1)), bureau.clone())),
             }
         }
-        let gone = known.values().map(|(stint, _)| *stint).filter(|stint| bureau_of(&stint.0, roster).is_none());
-        news.extend(gone.filter(|stint| self.last_day(*stint).is_none()).map(|stint| Fact::Left(stint, today)));
+        if let Some(today) = today.into() {
+            news.extend(self.undated(roster).into_iter().map(|stint| Fact::Left(stint, today)));
+        }
         self.0.extend(news);
     }
 

@@ -101,7 +101,7 @@ pub fn run(home: &Home, limit: crate::Limit) -> anyhow::Result<()> {
         let own_state = replica.clone();
         let known = move || own_state.unchecked(|state| state.view.roster.successions()).unwrap_or_default();
         Successions::serve(&node, &network, known);
-        let bureaus = Keeper::new(&replica, witnesses.clone(), writer);
+        let bureaus = Keeper::new(&node, &replica, witnesses.clone(), writer);
         bureaus.serve(&node);
         let group = Group::new(&node, &network.directory_peers());
         let releases = registry::Releases::default();

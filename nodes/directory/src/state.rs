@@ -587,6 +587,7 @@ pub(crate) mod tests {
 
     /// A group of one in this process, which saves after every command.
     pub struct Lone {
+        pub node: Node,
         pub replica: Replica<State>,
         pub identity: Identity,
         pub folder: tempfile::TempDir,
@@ -612,7 +613,7 @@ pub(crate) mod tests {
             let tuning = Tuning { save_after_bytes: 1, ..Tuning::default() };
             let replica = Replica::start_tuned(&node, options, tuning, ()).await.unwrap();
             until(|| replica.leading().is_ok()).await;
-            Self { replica, identity, folder, witness, witnesses }
+            Self { node, replica, identity, folder, witness, witnesses }
         }
     }
 

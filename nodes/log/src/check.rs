@@ -7,7 +7,7 @@ use alibi_base::{Hash, PublicKey, Stamp};
 use alibi_directory::{Follower, View};
 use alibi_net::clock;
 use alibi_records::credential::Credential;
-use alibi_records::receipts::{Body, Circuit, Context, Day, NotSaved, Run, SNAPSHOT_LOST, Verdicts, check_signatures};
+use alibi_records::receipts::{Circuit, Context, Day, NotSaved, Run, SNAPSHOT_LOST, Verdicts, check_signatures};
 use alibi_records::snapshot::SnapshotId;
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -154,7 +154,7 @@ impl Checker {
             return Err(NotSaved::Malformed);
         }
         // Otherwise the loss of this session would be on record for a day that its item's verdict does not look at.
-        if run.is_opening() && run.body != Body::DELIVERY && circuit.context().session.first_day > Some(today) {
+        if run.is_opening() && !run.body.says_all_has_gone() && circuit.context().session.first_day > Some(today) {
             return Err(NotSaved::BeforeFirstDay);
         }
         // Every claim is tried, so that all the snapshots that are missing get fetched together.

@@ -141,6 +141,7 @@ enum Order {
     Hush,
     HushWhen(Arc<AtomicBool>),
     Withdraw,
+    NoteHandover(oneshot::Sender<()>),
     NoteDelivery,
     Abandon,
 }
@@ -196,8 +197,9 @@ impl Client {
             bells: bells.clone(),
             item,
         };
-        let (town_due, waiters, inquirer) = Default::default();
-        let worker = Worker { flows, town, town_due, sent_to, speed, waived, driver, id, waiters, inquirer, bells };
+        let (town_due, waiters, inquirer, hander) = Default::default();
+        let worker =
+            Worker { flows, town, town_due, sent_to, speed, waived, driver, id, waiters, inquirer, hander, bells };
         std::thread::Builder::new().name("client".into()).spawn(move || {
             let outcome = worker.run(&inbox, &told).unwrap_or_else(|error| Err(Unfinished::Failed(error.to_string())));
             told.send_replace(Status::Stopped(outcome));
@@ -328,6 +330,14 @@ impl Client {
         self.order(Order::Withdraw);
     }
 
+    /// Has the log note that a bureau has every piece of the session's item, and waits until that is saved. `None` once the
+    /// client has stopped.
+    pub async fn note_handover(&self) -> Option<()> {
+        let (tell, saved) = oneshot::channel();
+        self.order(Order::NoteHandover(tell));
+        saved.await.ok()
+    }
+
     /// Has the log note that the session's item is stored. Call it before the session is closed.
     pub fn note_delivery(&self) {
         self.order(Order::NoteDelivery);
@@ -363,6 +373,7 @@ struct Worker {
     town_due: Stamp,
     waiters: HashMap<u64, Waiters>,
     inquirer: Option<oneshot::Sender<Found>>,
+    hander: Option<oneshot::Sender<()>>,
     flows: watch::Sender<Flow>,
     sent_to: watch::Sender<Option<String>>,
     speed: watch::Sender<Option<Speed>>,
@@ -399,6 +410,10 @@ impl Worker {
                     Ok(Order::Hush) => self.driver.hush(self.id),
                     Ok(Order::HushWhen(flag)) => stop = Some(flag),
                     Ok(Order::Withdraw) => self.driver.withdraw(self.id),
+                    Ok(Order::NoteHandover(tell)) => {
+                        self.hander = Some(tell);
+                        self.driver.note_handover(self.id);
+                    }
                     Ok(Order::NoteDelivery) => self.driver.note_delivery(self.id),
                     Ok(Order::Abandon) | Err(mpsc::TryRecvError::Disconnected) => {
                         self.driver.abandon(self.id);
@@ -424,6 +439,9 @@ impl Worker {
                 }
                 if let Event::Flow(flow) = event {
                     self.flows.send_replace(flow);
+                }
+                if let Event::HandedOver = event {
+                    self.hander.take().map(|waiter| waiter.send(()));
                 }
                 if let Event::Findings(findings, anchors) = event {
                     return drop(self.inquirer.take().map(|waiter| waiter.send((findings, anchors))));

@@ -319,6 +319,10 @@ impl Driver {
         self.order(client, |core, _, _| core.await_receipts());
     }
 
+    pub(crate) fn note_handover(&mut self, client: ClientId) {
+        self.order(client, Core::note_handover);
+    }
+
     pub fn note_delivery(&mut self, client: ClientId) {
         self.order(client, Core::note_delivery);
     }

@@ -53,6 +53,15 @@ impl Core {
         }
     }
 
+    /// Has the log note that a bureau has taken every piece of her item, and tells [`Event::HandedOver`] once that is saved.
+    pub fn note_handover(&mut self, now: Stamp, shared: &mut DriverState) {
+        if let Some(word) = self.session.as_ref().and_then(|session| session.handover(&self.profile.identity))
+            && self.questions.handover.replace(word.id()) != Some(word.id())
+        {
+            self.outbox.close_session(word, &mut Turn::new(now, shared));
+        }
+    }
+
     /// Whether [`Self::transmit`] could hand out payload.
     pub fn may_transmit_payload(&self) -> bool {
         self.circuits.have_flights()
@@ -78,6 +87,9 @@ impl Core {
         self.circuits[via].carried = Some(context.hash());
         self.questions.log_day = self.questions.log_day.max(Some(saved.day()));
         self.session.iter_mut().for_each(|session| session.saved(saved.run()));
+        if self.questions.handover.take_if(|run| *run == saved.run()).is_some() {
+            turn.tell(Event::HandedOver);
+        }
         for (id, mark, verdict, speed) in claims {
             // She had taken it for Proved.
             if let Some((mark, reason)) = mark.filter(|mark| !mark.counted).zip(verdict.reason()) {

@@ -104,6 +104,8 @@ pub enum Rest {
 
 #[derive(Default)]
 pub struct Questions {
+    /// Her word on her item that the log has yet to save.
+    pub handover: Option<alibi_records::receipts::RunId>,
     /// Why the log has not passed its trial yet.
     pub log: Option<NotSaved>,
     /// The service to try, in case it is an inbox.

@@ -9,8 +9,8 @@ use alibi_protocol::service::{Failure, Reply, Request, UPLOAD_PORT};
 use alibi_protocol::upload::{UploadId, frame};
 use alibi_records::keyholders::{Keyholders, Keyring};
 use alibi_records::masthead::Masthead;
-use alibi_records::receipts::{Attempts, Day, ItemTag};
-use alibi_records::word::Grounds;
+use alibi_records::receipts::{Day, Doubt, ItemTag};
+use alibi_records::verdict::Testimony;
 use alibi_stream::{Carrier, PIECE_BYTES, Stream, StreamError};
 use anyhow::Context;
 use tokio::io::{AsyncWriteExt, DuplexStream};
@@ -91,9 +91,9 @@ pub async fn masthead(line: &Line, reporter: &Reporter, story: &str) -> anyhow::
 pub struct Unjudged;
 
 /// What the log has of an item that has no attempt under way. `None` if it does not say soon.
-pub async fn attempts(line: &Line, item: ItemTag, first_day: Day) -> Option<(Attempts, Grounds)> {
+pub async fn attempts(line: &Line, item: ItemTag, first_day: Day) -> Option<Testimony> {
     let (findings, _) = timeout(LOG_PATIENCE, line.client().inquire(Some((item, first_day)))).await.ok()??;
-    findings.item.map(|(_, attempts, grounds)| (attempts, grounds))
+    findings.item.map(|(_, attempts, grounds)| Testimony { attempts, grounds })
 }
 
 /// What the log knows of an item's present tag.
@@ -101,7 +101,7 @@ pub async fn attempts(line: &Line, item: ItemTag, first_day: Day) -> Option<(Att
 pub enum Seen {
     Never,
     Begun,
-    /// It has her word that a bureau has stored the item, or that it goes on with more waived.
+    /// It has her word that all of the item has gone to a bureau, or that it goes on with more waived. Or it may have lost that.
     GoneOn,
 }
 
@@ -110,6 +110,7 @@ pub async fn seen(line: &Line, item: &Item) -> anyhow::Result<Seen> {
     let (findings, _) = found.context("the log has not said whether the item has arrived before")?;
     Ok(match findings.item {
         _ if findings.is_delivered || item.waived().and(&findings.waived) != item.waived() => Seen::GoneOn,
+        Some((_, attempts, _)) if matches!(attempts.doubt, Some(Doubt::Loss | Doubt::Pruned)) => Seen::GoneOn,
         Some((_, attempts, _)) if attempts.sessions > 0 => Seen::Begun,
         _ => Seen::Never,
     })

@@ -264,7 +264,7 @@ impl Mailbox<'_> {
             collected.idle_tallies.push(tally);
             return outcome.map(drop);
         }
-        collected.may_be_exposed |= may_expose(&tally, never_twice);
+        collected.may_be_exposed |= tally.may_expose(never_twice);
         collected.tallies.push(tally);
         outcome.and(closed.map_err(Into::into))
     }
@@ -427,11 +427,6 @@ impl Mailbox<'_> {
     }
 }
 
-/// She may have taken the bytes of a round trip that the log overruled. Under never-twice it is being seen that counts.
-fn may_expose(tally: &Tally, never_twice: bool) -> bool {
-    tally.is_overruled || tally.has_sent_anyway || never_twice && tally.unproved.trips > 0
-}
-
 fn is_her_own(why: &anyhow::Error) -> bool {
     why.is::<Interrupted>() || why.downcast_ref().is_some_and(Refusal::is_silence) && !roster::may_have_left(why)
 }
@@ -464,9 +459,9 @@ mod tests {
     #[test]
     fn dropping_what_came_unproved_does_not_answer_for_an_overruled_verdict_or_for_never_twice() {
         let mut tally = Tally::default();
-        assert!(!may_expose(&tally, true));
+        assert!(!tally.may_expose(true));
         tally.unproved.trips = 1;
-        assert!(!may_expose(&tally, false) && may_expose(&tally, true));
-        assert!(may_expose(&Tally { is_overruled: true, ..tally }, false));
+        assert!(!tally.may_expose(false) && tally.may_expose(true));
+        assert!(Tally { is_overruled: true, ..tally }.may_expose(false));
     }
 }

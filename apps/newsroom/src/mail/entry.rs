@@ -18,20 +18,21 @@ use alibi_parcel::{
     Contents, Cover, CoverKey, Draft, Heading, ItemHeading, Packable, Parcel, Unopened, discard, lock_in, pack,
     syncing_behind,
 };
-use alibi_proof::{Policy, Speed, Waiver};
+use alibi_proof::{Policy, Waiver};
 use alibi_protocol::mail::{ItemId, Kind, Label, Shelf, ShelfKey};
 use alibi_protocol::upload::{Manifest, UploadId, measure};
 use alibi_records::Disowned;
 use alibi_records::item::{Origin, Past, Statement};
-use alibi_records::receipts::{Attempts, Content, Day, ItemTag};
-use alibi_records::word::{Fall, Grounds};
+use alibi_records::receipts::{Day, ItemTag};
+use alibi_records::verdict::Testimony;
+use alibi_records::word::Fall;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 use super::asking::Editors;
 use super::roster::Roster;
 use super::sending::Wanted;
-use super::{Interrupted, Keeping, Mailbox, Stuck, forbid_also};
+use super::{Interrupted, Keeping, Mailbox, Shown, State, Stuck, forbid_also};
 use crate::transfer::upload;
 use alibi_client::{Bureaus, Consent, Profile, Refusal, Reporter, Settings};
 use alibi_client::{read_home_file as read, write_home_file as write};
@@ -109,87 +110,6 @@ struct Former {
     waived: Waiver,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(tag = "is", rename_all = "snake_case")]
-pub enum State {
-    /// With what kept it back at the last attempt.
-    Waiting { trouble: Option<String> },
-    /// Its session reached her `--stop-after`, so it does not go by itself.
-    Stopped,
-    Stored {
-        bureau: String,
-        facts: Facts,
-        /// `None` until the log has said, which it has unless it or a bureau was down, or an earlier release sent the item.
-        #[serde(skip_serializing_if = "Option::is_none")]
-        support: Option<Support>,
-        /// `None` until an editor is known to have it.
-        #[serde(skip_serializing_if = "Option::is_none")]
-        keeping: Option<Keeping>,
-    },
-}
-
-/// What she needs to hold a stored item's facts to any later disowning.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Support {
-    pub(super) proved_round_trips: u64,
-    pub(super) grounds: Grounds,
-}
-
-/// Over all attempts at an item.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "StoredFacts")]
-pub struct Facts {
-    /// Every round trip was Proved and saved.
-    pub all_proved: bool,
-    pub content: Content,
-    /// Whether that is Proved.
-    pub content_proved: bool,
-    /// The speed that its Proved round trips all rule out.
-    pub speed: Speed,
-    pub unproved_round_trips: u64,
-    /// Otherwise more may have been Unproved.
-    pub is_count_whole: bool,
-}
-
-impl Facts {
-    pub(super) const NOT_KNOWN: Self = Self {
-        all_proved: false,
-        content: Content::NotKnown,
-        content_proved: false,
-        speed: Speed::InFibre,
-        unproved_round_trips: 0,
-        is_count_whole: false,
-    };
-
-    pub(super) fn of(attempts: &Attempts, speed: Speed, waived: &Waiver) -> Self {
-        let (content, is_count_whole) = (attempts.content().under(waived), attempts.is_counted());
-        let (all_proved, unproved_round_trips) =
-            (is_count_whole && content.is_proved() && attempts.unproved == 0, attempts.unproved);
-        Self { all_proved, content, content_proved: content.is_proved(), speed, unproved_round_trips, is_count_whole }
-    }
-}
-
-/// Release 0.7.0 stored no `content`, and called it Proved although receipts were lacking.
-#[derive(Deserialize)]
-struct StoredFacts {
-    all_proved: bool,
-    content: Option<Content>,
-    content_proved: bool,
-    #[serde(default)]
-    speed: Speed,
-    unproved_round_trips: u64,
-    is_count_whole: bool,
-}
-
-impl From<StoredFacts> for Facts {
-    fn from(
-        StoredFacts { all_proved, content, content_proved, speed, unproved_round_trips, is_count_whole }: StoredFacts,
-    ) -> Self {
-        let content = content.unwrap_or(Content::of(is_count_whole && !content_proved, is_count_whole));
-        Self { all_proved, content, content_proved: content.is_proved(), speed, unproved_round_trips, is_count_whole }
-    }
-}
-
 impl Item {
     pub(super) fn read(folder: &Path) -> Result<Self, BadInput> {
         let mut item: Self = read(&folder.join(ENTRY))?;
@@ -200,29 +120,34 @@ impl Item {
         Ok(Self { is_unasked: has(UNASKED), saved_then: read(&folder.join(SAVED_THEN)).unwrap_or_default(), ..item })
     }
 
-    /// Its state, with no more called Proved than this list of disowned anchors allows.
-    pub fn state_to_show(&self, disowned: Option<&Disowned>) -> State {
-        let State::Stored { bureau, facts, support, keeping } = self.state.clone() else { return self.state.clone() };
-        let fallen = |content| Facts { all_proved: false, content, content_proved: false, ..facts };
-        let facts = match self.fall(disowned) {
-            None => facts,
-            Some(Fall::Possible(_)) => Facts { is_count_whole: false, ..fallen(facts.content.given(false)) },
-            Some(Fall::Certain(_)) => {
-                let unproved_round_trips = facts.unproved_round_trips + support.map_or(0, |it| it.proved_round_trips);
-                Facts { unproved_round_trips, ..fallen(Content::NotProved) }
+    /// Its state, with the verdict that this list of disowned anchors allows.
+    pub fn state_to_show(&self, disowned: Option<&Disowned>) -> Shown {
+        match self.state.clone() {
+            State::Waiting { trouble } => Shown::Waiting { trouble },
+            State::Stopped => Shown::Stopped,
+            State::Stored { bureau, testimony, keeping, .. } => {
+                Shown::Stored { bureau, facts: testimony.facts(&self.waived(), disowned), keeping }
             }
-        };
-        State::Stored { bureau, facts, support: None, keeping }
+        }
     }
 
     /// It is stored, an anchor has been disowned, and the log has not said which ones timed it.
     pub fn is_unjudged(&self, disowned: Option<&Disowned>) -> bool {
-        self.support().is_none() && self.fall(disowned).is_some()
+        self.final_testimony().is_none() && self.fall(disowned).is_some()
     }
 
     pub(super) fn fall(&self, disowned: Option<&Disowned>) -> Option<Fall> {
-        let disowned = disowned.filter(|_| matches!(self.state, State::Stored { .. }))?;
-        self.support().map_or(&Grounds::UNKNOWN, |support| &support.grounds).fall(disowned)
+        if let State::Stored { testimony, .. } = &self.state { testimony.fall(disowned) } else { None }
+    }
+
+    /// Takes what the log now says of it, if it is stored.
+    pub(super) fn hear(&mut self, mut news: Testimony) {
+        self.past().limit(&mut news.attempts, &mut news.grounds.anchors);
+        if let State::Stored { testimony, is_final, .. } = &mut self.state {
+            // The log may have lost or pruned the very receipt that she saw.
+            news.attempts.is_exposed |= testimony.attempts.is_exposed;
+            (*is_final, *testimony) = (!news.attempts.awaits_a_bureau(), news);
+        }
     }
 
     /// Why she still has it, if an editor has it too.
@@ -230,8 +155,8 @@ impl Item {
         if let State::Stored { keeping, .. } = self.state { keeping } else { None }
     }
 
-    pub(super) fn support(&self) -> Option<&Support> {
-        if let State::Stored { support, .. } = &self.state { support.as_ref() } else { None }
+    pub(super) fn final_testimony(&self) -> Option<&Testimony> {
+        if let State::Stored { testimony, is_final: true, .. } = &self.state { Some(testimony) } else { None }
     }
 
     /// With no origin, it may have been sent on any day.
@@ -668,23 +593,4 @@ fn lock(folder: &Path) -> io::Result<Option<Hold>> {
 
 fn create(path: &Path) -> io::Result<File> {
     system::create_private(path)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn released_facts_that_lack_receipts_do_not_show_proved_content() {
-        let read = |(proved, whole): (bool, bool)| {
-            let stored = format!(
-                "all_proved = false\ncontent_proved = {proved}\nunproved_round_trips = 1\nis_count_whole = {whole}"
-            );
-            let facts: Facts = toml::from_str(&stored).unwrap();
-            assert_eq!(toml::from_str(&toml::to_string(&facts).unwrap()), Ok(facts));
-            (facts.content, facts.content_proved)
-        };
-        let shown = [(Content::Proved, true), (Content::NotKnown, false), (Content::NotProved, false)];
-        assert_eq!([(true, true), (true, false), (false, true)].map(read), shown);
-    }
 }

@@ -13,6 +13,7 @@ use alibi_protocol::mail::ItemId;
 use alibi_records::Disowned;
 use alibi_records::item::Past;
 use alibi_records::receipts::{Day, ItemTag};
+use alibi_records::verdict::Testimony;
 use alibi_records::word::{Fall, Grounds};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
@@ -55,9 +56,6 @@ struct Note {
 struct Noted {
     policy: Policy,
     first_day: Day,
-    /// As in [`Item::anyway`].
-    #[serde(default)]
-    anyway: bool,
     #[serde(default)]
     past: Past,
     /// `None` until the log has said, which it has unless it was down, or an earlier release sent the item.
@@ -76,13 +74,9 @@ impl Note {
     fn read(&self) -> Option<Noted> {
         match self.had_fallen {
             None => read(&self.path).ok(),
-            Some(_) => Some(Noted {
-                policy: read(&self.path).ok()?,
-                first_day: Day(0),
-                anyway: false,
-                past: Past::Nothing,
-                grounds: None,
-            }),
+            Some(_) => {
+                Some(Noted { policy: read(&self.path).ok()?, first_day: Day(0), past: Past::Nothing, grounds: None })
+            }
         }
     }
 }
@@ -94,7 +88,7 @@ impl<'a> Fetched<'a> {
 
     /// By the latest list that she has, the newest first. It uses no network.
     pub fn fallen(&self) -> anyhow::Result<Vec<Fallen>> {
-        let list = disownings::known(self.reporter);
+        let list = disownings::known(self.reporter)?;
         let fallen = |note: &Note| {
             let grounds = || note.read().and_then(|noted| noted.grounds).unwrap_or(Grounds::UNKNOWN);
             let is_certain =
@@ -110,15 +104,14 @@ impl<'a> Fetched<'a> {
     }
 
     /// Asks her usual bureau for the operator's disownings. That names no item, so only her usual policy binds it.
+    /// Her consent for an item ended when that left the outbox, so this waives nothing.
     pub async fn judge(&self, host: &impl Host) -> anyhow::Result<()> {
         let notes = self.notes()?;
         if notes.is_empty() {
             return Ok(());
         }
         let learn = async {
-            let mut profile = self.reporter.profile(Mailbox::of(self.reporter).settings()?, None)?;
-            let consents = |noted: Noted| noted.anyway && noted.policy.covers(&profile.policy);
-            profile.anyway = notes.iter().filter_map(Note::read).any(consents).into();
+            let profile = self.reporter.profile(Mailbox::of(self.reporter).settings()?, None)?;
             let roster = match roster::learn_at_her_own(self.reporter, profile.clone(), host).await {
                 // It may be the very one that was disowned.
                 Err(why) if roster::may_have_left(&why) || why.is::<roster::OwnForbidden>() => {
@@ -162,7 +155,9 @@ impl<'a> Fetched<'a> {
     async fn complete(&self, line: Line, notes: Vec<(Note, Noted)>) -> anyhow::Result<()> {
         let give_up = Instant::now() + ASKING_TIME;
         for (note, noted) in notes.into_iter().take_while(|_| Instant::now() < give_up) {
-            let Some((mut attempts, mut grounds)) = attempts(&line, note.tag, noted.first_day).await else { break };
+            let Some(Testimony { mut attempts, mut grounds }) = attempts(&line, note.tag, noted.first_day).await else {
+                break;
+            };
             noted.past.limit(&mut attempts, &mut grounds.anchors);
             // A log that has been pruned since knows less than her note.
             if note.path.exists() && (grounds.anchors.is_some() || note.had_fallen != Some(true)) {
@@ -177,12 +172,8 @@ impl<'a> Fetched<'a> {
     pub(super) fn note(&self, item: &Item) -> anyhow::Result<()> {
         self.forget(item.id)?;
         let (policy, grounds) =
-            (item.policy().cloned().unwrap_or_default(), item.support().map(|it| it.grounds.clone()));
-        self.write(
-            item.tag,
-            item.posted_ms,
-            &Noted { policy, first_day: item.first_day(), anyway: item.anyway, past: item.past(), grounds },
-        )
+            (item.policy().cloned().unwrap_or_default(), item.final_testimony().map(|it| it.grounds.clone()));
+        self.write(item.tag, item.posted_ms, &Noted { policy, first_day: item.first_day(), past: item.past(), grounds })
     }
 
     fn write(&self, tag: ItemTag, posted_ms: u64, noted: &Noted) -> anyhow::Result<()> {

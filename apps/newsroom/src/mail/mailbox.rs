@@ -84,7 +84,7 @@ impl<'a> Mailbox<'a> {
             return Ok(Some(read(&self.folder.join(LATEST))?));
         }
         let mut all = Vec::from_iter(self.posted()?.bureaus.into_values());
-        all.extend(Outbox::of(self.reporter).list()?.items.iter().filter_map(|item| item.policy().cloned()));
+        all.extend(Outbox::of(self.reporter).entries()?.items.iter().filter_map(|item| item.policy().cloned()));
         match all.iter().find(|one| all.iter().all(|other| one.covers(other))) {
             None if !all.is_empty() => Err(BadInput::new(
                 "your items went under several policies: give one such as --never RU,BY, or save one with `alibi settings`",

@@ -13,6 +13,7 @@ mod room;
 mod roster;
 mod round;
 mod sending;
+mod state;
 
 use std::path::Path;
 use std::time::Duration;
@@ -25,9 +26,10 @@ use alibi_records::word::Fall;
 use anyhow::Context;
 
 pub(crate) use alibi_client::forbid_also;
+pub use alibi_records::verdict::Facts;
 pub use asking::Unjudged;
 pub use collecting::Collected;
-pub use entry::{Facts, Item, State, Support};
+pub use entry::Item;
 pub use fetched::{Fallen, Fetched};
 pub use keeping::Keeping;
 pub use mailbox::{Mailbox, Reply};
@@ -35,6 +37,7 @@ pub use outbox::{Listing, Outbox};
 pub use record::{Record, Recorded, Slip};
 pub use roster::ask as ask_for_roster;
 pub use sending::{Sent, Stuck};
+pub use state::{Shown, State};
 
 use crate::transfer::Line;
 use crate::transfer::upload::Progress;

@@ -9,8 +9,7 @@ use alibi_base::BadInput;
 use alibi_parcel::{Packable, Parcel, discard, ids_in};
 use alibi_protocol::mail::{Held, ItemId, MOST_SOUGHT, Search};
 use alibi_records::Disowned;
-use alibi_records::receipts::{Attempts, Content};
-use alibi_records::word::Grounds;
+use alibi_records::verdict::Testimony;
 use anyhow::Context;
 use foldhash::HashMap;
 use tokio::task::spawn_blocking;
@@ -21,7 +20,7 @@ use super::keeping::{Opens, Stored};
 use super::round::Round;
 use super::sending::Attempt;
 use super::{
-    Facts, Fetched, Host, Interrupted, Item, Keeping, Mailbox, News, Record, State, Stuck, Support, pause, roster,
+    Facts, Fetched, Host, Interrupted, Item, Keeping, Mailbox, News, Record, Shown, State, Stuck, pause, roster,
     set_mark, unless_stopped,
 };
 use crate::disownings;
@@ -78,7 +77,7 @@ struct Standing {
     /// Whether it is not the items' own, and so can tell only which were fetched.
     is_another: bool,
     /// What the log has of those whose anchors she lacked.
-    counted: HashMap<ItemId, (Attempts, Grounds)>,
+    counted: HashMap<ItemId, Testimony>,
     has_no_inbox: bool,
 }
 
@@ -99,7 +98,12 @@ impl<'a> Outbox<'a> {
     }
 
     pub fn list(&self) -> anyhow::Result<Listing> {
-        let mut listing = Listing { disowned: disownings::known(self.reporter), ..Listing::default() };
+        Ok(Listing { disowned: disownings::known(self.reporter)?, ..self.entries()? })
+    }
+
+    /// The same with no list of disowned anchors, for work that shows no verdict. That work can mend a damaged list.
+    pub(super) fn entries(&self) -> anyhow::Result<Listing> {
+        let mut listing = Listing::default();
         for id in self.ids()? {
             let folder = self.folder.join(id.to_string());
             match Item::read(&folder) {
@@ -116,7 +120,7 @@ impl<'a> Outbox<'a> {
     pub fn hidden_from(&self) -> anyhow::Result<Option<Hiding>> {
         let mut hiding = Mailbox::of(self.reporter).settings()?.hidden_from();
         if let Some(Hiding { policy, .. }) = &mut hiding {
-            self.list()?.all().filter_map(|item| item.terms.policy).for_each(|own| super::forbid_also(policy, &own));
+            self.entries()?.all().filter_map(|item| item.terms.policy).for_each(|own| super::forbid_also(policy, &own));
             policy.check().context("your policy and those of your items are too large together")?;
         }
         Ok(hiding)
@@ -132,6 +136,11 @@ impl<'a> Outbox<'a> {
         let folder = self.folder.join(id.to_string());
         anyhow::ensure!(folder.exists(), "it is no longer in your outbox");
         entry::own_parcel(&folder, self.reporter)
+    }
+
+    /// Whether the asking after an item has been stopped at her `--stop-after`.
+    pub fn has_stopped_asking(&self) -> anyhow::Result<bool> {
+        Ok(self.entries()?.all().any(|item| item.is_unasked))
     }
 
     /// Destroys her copy of the item whose id starts so, or her note and her record of it if an editor has it. A bureau keeps what it has.
@@ -180,7 +189,7 @@ impl<'a> Outbox<'a> {
     pub async fn check_names(&self, bureaus: &Bureaus, host: &impl Host) -> anyhow::Result<()> {
         let mut known = self.reporter.known_bureaus()?;
         if !bureaus.are_among(&known)
-            && let Some(latest) = self.list()?.all().last()
+            && let Some(latest) = self.entries()?.all().last()
         {
             let profile = latest.profile(self.reporter, None)?;
             let unknown = format!("you know of no bureau {bureaus}, and the network cannot be asked");
@@ -205,10 +214,14 @@ impl<'a> Outbox<'a> {
     pub async fn deliver(&self, mut id: ItemId, host: &impl Host) -> anyhow::Result<Option<Facts>> {
         let mut wait = FIRST_WAIT;
         while let Some(mut entry) = self.follow(&mut id, host).await? {
-            match entry.item().state_to_show(disownings::known(self.reporter).as_ref()) {
-                State::Stored { facts, .. } => return Ok(Some(facts)),
-                State::Stopped => return Err(Stuck::Stopped.into()),
-                State::Waiting { .. } => {}
+            if entry.item().state == State::Stopped {
+                return Err(Stuck::Stopped.into());
+            }
+            if let State::Stored { .. } = entry.item().state
+                && let Shown::Stored { facts, .. } =
+                    entry.item().state_to_show(disownings::known(self.reporter)?.as_ref())
+            {
+                return Ok(Some(facts));
             }
             let reporter = self.reporter_now();
             let mut attempt = self.attempt(&mut entry, &reporter, host);
@@ -228,19 +241,20 @@ impl<'a> Outbox<'a> {
             wait = LONGEST_WAIT.min(2 * wait);
         }
         // Another program may have had it stored, and an editor have fetched it, during one pause. Its facts went with it.
-        Ok(Fetched::of(self.reporter).ids()?.contains(&id).then_some(Facts::NOT_KNOWN))
+        Ok(Fetched::of(self.reporter).ids()?.contains(&id).then_some(Facts::default()))
     }
 
     /// Asks after the items that are stored, and sends those that wait, in one [`Round`]. Returns whether nothing was
-    /// delayed, but for items that are [`Stuck`], or that an editor has.
+    /// delayed, but for items that are [`Stuck`].
     pub async fn tend(&self, but_for: Option<ItemId>, host: &impl Host) -> anyhow::Result<bool> {
         Round::new(self, host).run(self.ask_after_all(but_for, host)).await
     }
 
-    /// Returns whether it had an answer about each that no editor has.
+    /// Returns whether it had an answer about each.
     async fn ask_after_all(&self, but_for: Option<ItemId>, host: &impl Host) -> anyhow::Result<bool> {
         let (mut groups, mut is_well) = (Vec::<(String, Vec<Item>)>::new(), true);
-        for item in self.list()?.all().filter(|it| Some(it.id) != but_for && it.keeping() != Some(Keeping::Removed)) {
+        for item in self.entries()?.all().filter(|it| Some(it.id) != but_for && it.keeping() != Some(Keeping::Removed))
+        {
             let State::Stored { bureau, .. } = &item.state else { continue };
             match groups.iter_mut().find(|(at, items)| at == bureau && items[0].is_asked_after_like(&item)) {
                 Some((_, items)) => items.push(item),
@@ -261,7 +275,7 @@ impl<'a> Outbox<'a> {
                     return Err(why);
                 }
                 host.tell(unfetched.unwrap_or(&items[0]), News::Delayed(&why));
-                is_well &= unfetched.is_none();
+                is_well = false;
             }
         }
         Ok(is_well)
@@ -272,7 +286,7 @@ impl<'a> Outbox<'a> {
         let (mut wait, mut before) = (FIRST_WAIT, Vec::new());
         loop {
             let known = self.ids()?;
-            let (is_well, Listing { mut items, kept, .. }) = (self.tend(None, host).await?, self.list()?);
+            let (is_well, Listing { mut items, kept, .. }) = (self.tend(None, host).await?, self.entries()?);
             items.extend(kept.into_iter().filter(|item| until_released && item.keeping() != Some(Keeping::Removed)));
             if items.iter().all(|item| item.state == State::Stopped || item.is_unasked) {
                 return Ok(());
@@ -398,12 +412,12 @@ impl<'a> Outbox<'a> {
     }
 
     async fn heed(&self, items: &[Item], standing: &Standing, host: &impl Host) -> anyhow::Result<()> {
-        let disowned = disownings::known(self.reporter);
+        let disowned = disownings::known(self.reporter)?;
         for item in items {
             let item = &self.with_count(item, standing)?;
             // Her note speaks for one that an editor has.
             match item.fall(disowned.as_ref()).filter(|_| item.keeping().is_none()) {
-                Some(_) if item.support().is_none() => host.tell(item, News::Delayed(&Unjudged.into())),
+                Some(_) if item.final_testimony().is_none() => host.tell(item, News::Delayed(&Unjudged.into())),
                 Some(fall) => host.tell(item, News::Disowned(fall)),
                 None => {}
             }
@@ -451,27 +465,18 @@ impl<'a> Outbox<'a> {
 
     /// Keeps what the log has said of an item, if it has, and returns the item as it then is.
     fn with_count(&self, item: &Item, standing: &Standing) -> anyhow::Result<Item> {
-        let Some((attempts, grounds)) = standing.counted.get(&item.id).cloned() else { return Ok(item.clone()) };
+        let Some(testimony) = standing.counted.get(&item.id).cloned() else { return Ok(item.clone()) };
         let Some(mut entry) = Entry::take(&self.folder, item.id)?.filter(|it| it.item() == item) else {
             return Ok(item.clone());
         };
-        let waived = item.waived();
-        entry.change(|item| {
-            if let State::Stored { facts, support, .. } = &mut item.state {
-                // The log may have lost or pruned the very receipt that she saw.
-                let is_exposed = attempts.is_exposed || attempts.is_partial && facts.content == Content::NotProved;
-                *facts = Facts::of(&Attempts { is_exposed, ..attempts }, grounds.speed, &waived);
-                *support =
-                    (!attempts.awaits_a_bureau()).then_some(Support { proved_round_trips: attempts.proved, grounds });
-            }
-        })?;
+        entry.change(|item| item.hear(testimony))?;
         Ok(entry.item().clone())
     }
 
     /// Of every stored item that has a limit, since a session for the next would meet the same trouble.
     fn stop_asking(&self) -> anyhow::Result<()> {
         let is_limited = |item: &Item| matches!(item.state, State::Stored { .. }) && item.terms.stop_after.is_some();
-        self.list()?.all().filter(is_limited).try_for_each(|item| self.mark(item.id, UNASKED, true))
+        self.entries()?.all().filter(is_limited).try_for_each(|item| self.mark(item.id, UNASKED, true))
     }
 
     fn mark(&self, id: ItemId, mark: &str, is_set: bool) -> anyhow::Result<()> {
@@ -508,9 +513,8 @@ impl<'a> Outbox<'a> {
         };
         Counter::visit(line, list).await?;
         disownings::learn(self.reporter, roster::ask(line).await?.disowned)?;
-        for item in items.iter().filter(|item| item.support().is_none()) {
-            let Some(mut counted) = attempts(line, item.tag, item.first_day()).await else { break };
-            item.past().limit(&mut counted.0, &mut counted.1.anchors);
+        for item in items.iter().filter(|item| item.final_testimony().is_none()) {
+            let Some(counted) = attempts(line, item.tag, item.first_day()).await else { break };
             standing.counted.insert(item.id, counted);
         }
         for item in items {
@@ -528,7 +532,7 @@ impl<'a> Outbox<'a> {
     }
 
     fn change_all(&self, change: impl Fn(&mut Item)) -> anyhow::Result<()> {
-        for item in self.list()?.all() {
+        for item in self.entries()?.all() {
             let mut changed = item.clone();
             change(&mut changed);
             if changed != item

@@ -14,7 +14,6 @@ use alibi_client::{Consent, Profile, Reporter};
 use alibi_parcel::{Draft, MESSAGE, discard, make_folder};
 use alibi_protocol::mail::ItemId;
 use alibi_protocol::service::{Reply, Request};
-use alibi_records::receipts::Content;
 use alibi_records::word::{SignedWord, Word};
 use alibi_stream::Carrier;
 use alibi_verify::{Certificate, Listing};
@@ -23,7 +22,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::{Facts, Item, State, Support, entry, set_mark, unless_gone};
+use super::{Item, Stuck, entry, set_mark, unless_gone};
 use crate::transfer::Line;
 
 const FOLDER: &str = "sent";
@@ -110,13 +109,7 @@ impl Recorded {
     }
 
     fn take(&mut self, signed: SignedWord, word: &Word) {
-        if let State::Stored { facts, support, .. } = &mut self.item.state {
-            // The log may have lost or pruned the very receipt that she saw.
-            if facts.content != Content::NotProved {
-                *facts = Facts::of(&word.attempts, word.speed(), &word.waived);
-            }
-            *support = Some(Support { proved_round_trips: word.attempts.proved, grounds: word.grounds() });
-        }
+        self.item.hear(word.testimony());
         self.word = Some(signed);
     }
 }
@@ -157,11 +150,14 @@ impl<'a> Record<'a> {
         open().with_context(|| format!("your record of the item {:.8} cannot be read", slip.id))
     }
 
-    /// Adds an item that is in this folder of the outbox. One whose own cover is damaged is left out.
+    /// Adds an item that is in this folder of the outbox. One that is gone, or whose own cover is damaged, is left out.
     pub(super) fn note(&self, item: &Item, folder: &Path) -> anyhow::Result<()> {
         let is_due = || self.is_kept() && !self.has(item);
         let Some(_alone) = is_due().then(|| self.turn()).transpose()?.filter(|_| is_due()) else { return Ok(()) };
-        let Ok(contents) = entry::contents(folder, self.reporter) else { return Ok(()) };
+        let contents = match entry::contents(folder, self.reporter) {
+            Err(why) if why.is::<Stuck>() || !folder.try_exists()? => return Ok(()),
+            contents => contents?,
+        };
         let listing = Listing { statement: item.statement(contents.statement, self.reporter), files: contents.listed };
         self.write(&Recorded { item: item.clone(), message: contents.message, listing, word: None, asked_ms: 0 }, true)
     }

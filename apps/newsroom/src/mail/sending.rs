@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use alibi_proof::Waiver;
 use alibi_protocol::advice;
 use alibi_protocol::mail::Held;
-use alibi_records::receipts::{Day, ItemTag};
+use alibi_records::receipts::{Day, ItemTag, Session};
 use anyhow::{Context, anyhow};
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
@@ -18,9 +18,9 @@ use self::shunning::Shunned;
 use super::asking::{CLOSE_PATIENCE, Editors, Seen, Spent, hang_up, is_spent, masthead, seen};
 use super::entry::Entry;
 use super::keeping::Stored;
-use super::{Facts, Host, Interrupted, Mailbox, News, Record, State, Support, roster, unless_stopped};
+use super::{Facts, Host, Interrupted, Mailbox, News, Record, State, roster, unless_stopped};
 use crate::transfer::upload::{Guard, Progress, Upload, earlier_day, is_too_early, waiver_after};
-use crate::transfer::{Account, Earlier, Line, Tally};
+use crate::transfer::{Account, Line, Tally};
 use alibi_client::{Bureaus, Profile, Refusal, Reporter, Unfinished};
 
 /// How long a new item waits for an inbox's first word, if it may go to another bureau.
@@ -59,18 +59,7 @@ pub struct Wanted;
 
 impl Sent {
     pub fn facts(&self) -> Facts {
-        facts(&self.account, self.closed.is_ok())
-    }
-}
-
-fn facts(account: &Account, is_closed: bool) -> Facts {
-    Facts {
-        all_proved: is_closed && account.is_all_proved(),
-        content: account.content,
-        content_proved: account.content.is_proved(),
-        speed: account.speed,
-        unproved_round_trips: account.unproved_trips,
-        is_count_whole: is_closed && account.unknown == 0,
+        self.account.facts
     }
 }
 
@@ -152,7 +141,7 @@ impl<H: Host> Attempt<'_, H> {
         }
         let (more, profile) = more.ok_or(why)?;
         let has_left = item.has_left() || seen == Seen::Begun;
-        let first_day = if has_left { item.first_day() } else { Day::of(SystemTime::now()) };
+        let first_day = if has_left { item.first_day().max(Session::ANY_DAY) } else { Day::of(SystemTime::now()) };
         self.make_tag(&profile, &more, first_day, has_left)
     }
 
@@ -200,7 +189,8 @@ impl<H: Host> Attempt<'_, H> {
         let item = self.entry.item();
         let connect = async |profile| {
             let story = Some(item.story.clone());
-            let (tag, first_day) = item.tag_to_spoil().map_or((item.tag, item.first_day()), |former| (former, Day(0)));
+            let (tag, first_day) =
+                item.tag_to_spoil().map_or((item.tag, item.first_day()), |former| (former, Session::RETIRING_DAY));
             let profile = Profile { story, item: Some(tag), first_day, waived: item.waived(), ..profile };
             let line = unless_wanted(self.entry.wanted(), self.host.connect(self.reporter, profile.clone()));
             unless_stopped(self.host, line).await.map(|line| (line, profile))
@@ -284,14 +274,11 @@ impl<H: Host> Attempt<'_, H> {
         let stored_as = Some(upload.id());
         self.entry.note_checked();
         let (is_closed, earlier) = (closed.is_ok(), earlier.as_ref());
-        let facts = facts(&upload.count(&tally, is_closed, earlier), is_closed);
-        // A verdict that waits for her last receipts, or for a bureau, is asked for again.
-        let is_final = |it: &&Earlier| (is_closed || facts.content_proved) && !it.attempts.awaits_a_bureau();
-        let support = earlier.filter(is_final).map(|Earlier { attempts, grounds, .. }| Support {
-            proved_round_trips: tally.proved.trips + attempts.proved,
-            grounds: grounds.clone(),
-        });
-        let state = State::Stored { bureau: bureau.clone(), facts, support, keeping: None };
+        let testimony = upload.testimony(&tally, is_closed, earlier);
+        // Testimony that waits for her last receipts, or for a bureau, is asked for again.
+        let has_no_doubt = testimony.attempts.doubt.is_none() && !testimony.attempts.is_exposed;
+        let is_final = earlier.is_some_and(|it| !it.attempts.awaits_a_bureau()) && (is_closed || has_no_doubt);
+        let state = State::Stored { bureau: bureau.clone(), testimony, is_final, keeping: None };
         self.entry.apart(move |entry| entry.change(|item| (item.state, item.stored_as) = (state, stored_as))).await?;
         let sent = Sent { account: upload.settle(&tally, is_closed, earlier), bureau, tally, closed };
         host.tell(self.entry.item(), News::Stored(&sent));

@@ -2,8 +2,10 @@
 //!
 //! The log counts the earlier attempts, in round trips, each of which is taken to have been full.
 
-use alibi_proof::Speed;
-use alibi_records::receipts::{Attempts, Content, Doubt};
+use alibi_proof::Waiver;
+use alibi_records::Disowned;
+use alibi_records::receipts::{Attempts, Doubt};
+use alibi_records::verdict::{Facts, Testimony};
 use alibi_records::word::{Fall, Grounds};
 use alibi_stream::{ENVELOPE_BYTES, PIECE_BYTES};
 use serde::Serialize;
@@ -24,20 +26,22 @@ pub struct Account {
     /// `unknown` then has the whole file, any of which may have left more than once.
     #[serde(skip)]
     pub gap: Option<Gap>,
-    /// Whether every byte that anyone could read went by a Proved round trip.
     #[serde(skip)]
-    pub content: Content,
-    /// The speed that those round trips all rule out.
-    #[serde(skip)]
-    pub speed: Speed,
-    /// Why that is not known, if the log has said.
+    pub facts: Facts,
+    /// Why its content is not known to be Proved, if the log has said.
     #[serde(skip)]
     pub doubt: Option<Doubt>,
     #[serde(skip)]
     pub fall: Option<Fall>,
-    /// Those that are known.
-    #[serde(skip)]
-    pub unproved_trips: u64,
+}
+
+/// One attempt, as the log has answered its round trips one by one.
+#[derive(Clone, Copy)]
+pub(super) struct Own {
+    pub tally: Tally,
+    /// Whether the log has its count.
+    pub is_closed: bool,
+    pub never_twice: bool,
 }
 
 /// What the network has said of a stored upload.
@@ -47,7 +51,7 @@ pub struct Earlier {
     pub attempts: Attempts,
     /// Those of that one too.
     pub grounds: Grounds,
-    pub fall: Option<Fall>,
+    pub disowned: Option<Disowned>,
 }
 
 /// Why the round trips cannot all be counted.
@@ -63,56 +67,54 @@ pub enum Gap {
     Unclosed,
 }
 
+impl Earlier {
+    pub fn fall(&self) -> Option<Fall> {
+        self.grounds.fall(self.disowned.as_ref()?)
+    }
+}
+
+impl Own {
+    /// With what the log has said of the others.
+    pub fn testimony(self, earlier: Option<&Earlier>) -> Testimony {
+        let Self { tally, is_closed, never_twice } = self;
+        let missing = is_closed.then_some(tally.pending.trips);
+        let own = Attempts {
+            is_exposed: tally.may_expose(never_twice),
+            ..Attempts::of_session(tally.proved.trips, tally.unproved.trips, missing, never_twice)
+        };
+        let Testimony { attempts, mut grounds } = earlier
+            .map_or_else(Testimony::awaited, |it| Testimony { attempts: it.attempts, grounds: it.grounds.clone() });
+        grounds.speed = tally.speed.into_iter().fold(grounds.speed, Ord::min);
+        Testimony { attempts: attempts.and(own), grounds }
+    }
+}
+
 impl Account {
-    /// `tally` is this attempt's, and `is_closed` says whether the log has its count.
-    pub(super) fn new(size: u64, tally: &Tally, is_closed: bool, earlier: Option<&Earlier>, never_twice: bool) -> Self {
-        let others = earlier.map(|it| it.attempts);
+    pub(super) fn new(size: u64, own: Own, earlier: Option<&Earlier>, waived: &Waiver) -> Self {
+        let (tally, others, testimony) = (own.tally, earlier.map(|it| it.attempts), own.testimony(earlier));
         let gap = match others {
             None => Some(Gap::Unanswered),
             Some(Attempts { is_partial: true, .. }) => Some(Gap::Partial),
             Some(Attempts { unclosed: 1.., .. }) => Some(Gap::Unclosed),
             Some(_) => None,
         };
-        let Attempts { unproved, missing, is_exposed, doubt, .. } = others.unwrap_or_default();
-        // Keys are no help under never-twice.
-        let is_exposed =
-            is_exposed || tally.is_overruled || tally.has_sent_anyway || never_twice && tally.unproved.trips > 0;
-        let doubt = doubt.or((never_twice && (!is_closed || tally.pending.trips > 0)).then_some(Doubt::Uncounted));
-        let most = if tally.is_waived { Content::Waived } else { Content::Proved };
+        let (others, fall) = (others.unwrap_or_default(), earlier.and_then(Earlier::fall));
+        let (proved, unproved) =
+            (with_envelopes(tally.proved), with_envelopes(tally.unproved).saturating_add(most_bytes(others.unproved)));
+        let (proved, unproved) = match fall {
+            Some(Fall::Certain(_)) => (0, unproved.saturating_add(proved).saturating_add(most_bytes(others.proved))),
+            _ => (proved, unproved),
+        };
         Self {
-            proved: with_envelopes(tally.proved),
-            unproved: with_envelopes(tally.unproved).saturating_add(most_bytes(unproved)),
+            proved,
+            unproved,
             unknown: (with_envelopes(tally.pending) + gap.map_or(0, |_| size.max(1)))
-                .saturating_add(most_bytes(missing)),
+                .saturating_add(most_bytes(others.missing)),
             gap,
-            content: Content::of(is_exposed, others.is_some() && doubt.is_none()).min(most),
-            speed: earlier.map_or(Speed::InFibre, |it| it.grounds.speed.min(tally.speed.unwrap_or(Speed::AtAnySpeed))),
-            doubt,
-            fall: None,
-            unproved_trips: tally.unproved.trips.saturating_add(unproved),
+            facts: testimony.facts(waived, earlier.and_then(|it| it.disowned.as_ref())),
+            doubt: earlier.and(testimony.attempts.doubt),
+            fall,
         }
-    }
-
-    /// Nothing says which round trips a disowned anchor timed, so all of them then count as Unproved.
-    #[must_use]
-    pub(super) fn after(self, tally: &Tally, Earlier { attempts, fall, .. }: &Earlier) -> Self {
-        match fall.clone() {
-            None => self,
-            fall @ Some(Fall::Possible(_)) => Self { content: self.content.given(false), fall, ..self },
-            fall @ Some(Fall::Certain(_)) => Self {
-                proved: 0,
-                unproved: self.unproved.saturating_add(self.proved).saturating_add(most_bytes(attempts.proved)),
-                unproved_trips: self.unproved_trips.saturating_add(tally.proved.trips + attempts.proved),
-                content: Content::NotProved,
-                fall,
-                ..self
-            },
-        }
-    }
-
-    /// Whether every round trip of every attempt is known to be Proved and saved.
-    pub fn is_all_proved(&self) -> bool {
-        (self.unproved, self.unknown) == (0, 0) && self.content.is_proved()
     }
 }
 
@@ -127,6 +129,10 @@ fn with_envelopes(count: Count) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use alibi_base::{Identity, PublicKey};
+    use alibi_records::receipts::{Content, Day};
+    use alibi_records::word::KeyStart;
+
     use super::*;
 
     const CLEAN: Attempts = Attempts {
@@ -141,11 +147,11 @@ mod tests {
     };
 
     fn earlier(attempts: Attempts) -> Earlier {
-        Earlier { attempts, grounds: Grounds::UNKNOWN, fall: None }
+        Earlier { attempts, grounds: Grounds::UNKNOWN, disowned: None }
     }
 
     fn account(tally: Tally, others: Option<Attempts>, never_twice: bool) -> Account {
-        Account::new(0, &tally, true, others.map(earlier).as_ref(), never_twice)
+        Account::new(0, Own { tally, is_closed: true, never_twice }, others.map(earlier).as_ref(), &Waiver::default())
     }
 
     #[test]
@@ -155,39 +161,57 @@ mod tests {
             (Tally { unproved: two, ..Tally::default() }, Tally { pending: two, ..Tally::default() });
         let killed = Attempts { unclosed: 1, unproved: 3, ..CLEAN };
         let resumed = account(unproved, Some(killed), false);
-        assert!(resumed.content.is_proved() && resumed.unproved_trips == 5 && resumed.gap == Some(Gap::Unclosed));
-        let contents = |tally| [false, true].map(|never_twice| account(tally, Some(CLEAN), never_twice).content);
+        assert!(
+            resumed.facts.content_proved
+                && resumed.facts.unproved_round_trips == 5
+                && resumed.gap == Some(Gap::Unclosed)
+        );
+        let contents = |tally| [false, true].map(|never_twice| account(tally, Some(CLEAN), never_twice).facts.content);
         assert_eq!(contents(Tally::default()), [Content::Proved; 2]);
         assert_eq!(contents(unproved), [Content::Proved, Content::NotProved]);
         assert_eq!(contents(pending), [Content::Proved, Content::NotKnown]);
         assert_eq!(contents(Tally { is_overruled: true, ..unproved }), [Content::NotProved; 2]);
-        assert_eq!(Account::new(0, &Tally::default(), false, Some(&earlier(CLEAN)), true).content, Content::NotKnown);
+        let unclosed = Own { tally: Tally::default(), is_closed: false, never_twice: true };
+        assert_eq!(
+            Account::new(0, unclosed, Some(&earlier(CLEAN)), &Waiver::default()).facts.content,
+            Content::NotKnown
+        );
     }
 
     #[test]
     fn nothing_that_went_under_a_waiver_is_called_proved() {
-        let waived = Tally { is_waived: true, ..Tally::default() };
-        let [some, all] = [waived, Tally { has_sent_anyway: true, ..waived }].map(|it| account(it, Some(CLEAN), false));
-        assert_eq!((some.content, some.is_all_proved(), all.content), (Content::Waived, false, Content::NotProved));
+        let [some, all] = [false, true].map(|has_sent_anyway| {
+            let own = Own { tally: Tally { has_sent_anyway, ..Tally::default() }, is_closed: true, never_twice: false };
+            Account::new(0, own, Some(&earlier(CLEAN)), &Waiver { areas: true, ..Waiver::default() }).facts
+        });
+        assert_eq!((some.content, some.all_proved, all.content), (Content::Waived, false, Content::NotProved));
     }
 
     #[test]
     fn the_logs_doubt_its_silence_and_a_disowning_each_spoil_the_verdict() {
-        let content = |others| account(Tally::default(), others, false).content;
+        let content = |others| account(Tally::default(), others, false).facts.content;
         assert_eq!([None, Some(CLEAN.doubting(Doubt::OtherTerms))].map(content), [Content::NotKnown; 2]);
         assert_eq!(content(Some(Attempts { is_exposed: true, ..CLEAN.doubting(Doubt::Loss) })), Content::NotProved);
-        let after = |fall| {
-            let fallen = Earlier { fall: Some(fall), ..earlier(CLEAN) };
-            let account = account(Tally::default(), Some(CLEAN), false).after(&Tally::default(), &fallen);
-            (account.content, account.unproved_trips, account.is_all_proved())
+        let key = PublicKey([7; 32]);
+        let mut list =
+            toml::Table::try_from(Disowned::sign(&Identity::generate(), std::time::UNIX_EPOCH, 1, &Default::default()));
+        let anchor = toml::toml! { key = (key.to_string()) name = "tower" from = "1970-01-01" };
+        list.as_mut().unwrap().insert("anchors".into(), vec![anchor].into());
+        let disowned: Disowned = list.unwrap().try_into().unwrap();
+        let after = |anchors| {
+            let grounds = Grounds { anchors, last_day: Day(1), ..Grounds::UNKNOWN };
+            let fallen = Earlier { attempts: CLEAN, grounds, disowned: Some(disowned.clone()) };
+            let own = Own { tally: Tally::default(), is_closed: true, never_twice: false };
+            let facts = Account::new(0, own, Some(&fallen), &Waiver::default()).facts;
+            (facts.content, facts.unproved_round_trips, facts.all_proved)
         };
-        assert_eq!(after(Fall::Certain(String::new())), (Content::NotProved, 5, false));
-        assert_eq!(after(Fall::Possible(String::new())), (Content::NotKnown, 0, false));
+        assert_eq!(after(Some([KeyStart::of(&key)].into())), (Content::NotProved, 5, false));
+        assert_eq!(after(None), (Content::NotKnown, 0, false));
     }
 
     #[test]
     fn even_an_empty_file_is_all_proved_only_if_the_log_says_so_of_every_attempt() {
-        let is_all_proved = |others| account(Tally::default(), others, false).is_all_proved();
+        let is_all_proved = |others| account(Tally::default(), others, false).facts.all_proved;
         assert!(is_all_proved(Some(Attempts::default())) && is_all_proved(Some(CLEAN)));
         let flawed = [
             Attempts { unproved: 1, ..CLEAN },

@@ -31,6 +31,13 @@ pub struct Tally {
     pub last_reason: Option<Reason>,
 }
 
+impl Tally {
+    /// She may have acted on a verdict that the log overruled. Under never-twice it is being seen that counts, and keys are no help.
+    pub fn may_expose(&self, never_twice: bool) -> bool {
+        self.is_overruled || self.has_sent_anyway || never_twice && self.unproved.trips > 0
+    }
+}
+
 impl Count {
     pub fn bytes(&self) -> u64 {
         self.sent_bytes + self.received_bytes

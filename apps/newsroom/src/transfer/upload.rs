@@ -11,13 +11,15 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
-use alibi_base::Hash;
+use alibi_base::{BadInput, Hash};
 use alibi_client::{Bureaus, Consent, NoReply, Outlook, Profile, Refusal, Reporter};
-use alibi_proof::{Speed, Waiver};
+use alibi_proof::{Policy, Speed, Waiver};
+use alibi_protocol::mail::{Kind, Label};
 use alibi_protocol::service::{Failure, UPLOAD_PORT};
 use alibi_protocol::upload::{Answer, Ask, MARK, Manifest, UploadId, frame, read_frame};
-use alibi_records::item::{Origin, Past};
-use alibi_records::receipts::{Attempts, Day, ItemTag, NotSaved, story_key};
+use alibi_records::item::Past;
+use alibi_records::receipts::{Attempts, Day, Doubt, ItemTag, NotSaved, Session, story_key};
+use alibi_records::verdict::Testimony;
 use alibi_records::word::Grounds;
 use alibi_stream::{PIECE_BYTES, Stream, StreamError};
 use anyhow::{Context, anyhow, ensure};
@@ -27,6 +29,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, interval, sleep, sleep_until, timeout};
 
 use crate::disownings;
+use crate::transfer::account::Own;
 use crate::transfer::carrying::{News, PATIENCE};
 use crate::transfer::contents::Contents;
 pub use crate::transfer::headway::Progress;
@@ -49,12 +52,13 @@ pub struct Upload {
     manifest: Manifest,
     reporter: Reporter,
     service: String,
-    never_twice: bool,
+    /// All of it, waived or not.
+    policy: Policy,
     tag: ItemTag,
     first_day: Day,
     waived: Waiver,
     past: Past,
-    /// This process made the tag, and this is the first attempt under it. So the log has no other to tell of.
+    /// Her home knows of no other attempt. For an item, this process made the tag, so there is none.
     is_first: bool,
     /// With her choice of bureaus. An item of the outbox has its entry instead.
     record: Option<(Mutex<Record>, String)>,
@@ -70,6 +74,12 @@ pub struct Upload {
 #[derive(Debug, thiserror::Error)]
 #[error("{TOO_EARLY}")]
 pub struct TooEarly;
+
+/// The inbox has some of a file of which her home knows nothing, as after that is put back from a copy. Its first day must
+/// then be [any](alibi_records::receipts::Session::ANY_DAY).
+#[derive(Debug, thiserror::Error)]
+#[error("an attempt that your home has forgotten has begun this file")]
+pub struct Forgotten;
 
 /// Holds back the bytes `from` an offset until the inbox has all before them, and a check has passed since.
 pub(crate) struct Guard<C> {
@@ -104,21 +114,30 @@ impl Upload {
         service: String,
     ) -> anyhow::Result<Self> {
         let mut upload = Self::read(paths, reporter, profile, service)?;
+        ensure!(
+            Label::parse(&upload.manifest.name).is_none_or(|label| label.kind != Kind::Item),
+            BadInput::new("it has the name of a sealed item, which only `alibi outbox` sends")
+        );
         // Bytes that were Proved under one policy or story say nothing of another.
         let terms = (profile.policy.canonical(), profile.story.as_deref().map(story_key), &upload.service);
         let name = Hash::of("alibi record of an upload 1", &(reporter.identity.seed(), terms, &upload.manifest));
         let record = Record::open(&reporter.home, name)?;
-        let resumed = record.kept().filter(|kept| kept.waived.is_empty() || profile.anyway != Consent::None).cloned();
-        upload.record = Some((record.into(), profile.bureaus.to_string()));
-        match resumed {
-            Some(Kept { tag, first_day, waived, past, .. }) => {
-                (upload.tag, upload.first_day, upload.waived, upload.past) = (tag, first_day, waived, past)
+        match record.kept() {
+            Some(kept) => {
+                (upload.tag, upload.first_day, upload.past) = (kept.tag, kept.first_day, kept.past);
+                if profile.anyway != Consent::None {
+                    upload.waived = kept.waived.clone();
+                }
             }
             None => {
+                // Every copy of her home comes to the same tag, and nobody without her key can check a guess at the file.
+                upload.tag =
+                    ItemTag(*Hash::of("alibi tag of a file 1", &name).0.first_chunk().expect("a hash is longer"));
+                (upload.first_day, upload.is_first) = (Day::of(SystemTime::now()), true);
                 upload.starts_again = released::has_begun(reporter, profile, &upload.service, &upload.manifest);
-                upload.make_tag(profile, Day::of(SystemTime::now()));
             }
         }
+        upload.record = Some((record.into(), profile.bureaus.to_string()));
         (profile.item, profile.first_day, profile.waived) = (Some(upload.tag), upload.first_day, upload.waived.clone());
         upload.begun_at().into_iter().for_each(|bureau| profile.bureaus = Bureaus::one(&bureau));
         Ok(upload)
@@ -144,7 +163,7 @@ impl Upload {
             manifest,
             reporter: reporter.clone(),
             service,
-            never_twice: profile.policy.never_twice,
+            policy: profile.policy.clone(),
             tag: ItemTag([0; _]),
             first_day: Day(0),
             waived: profile.waived.clone(),
@@ -157,16 +176,10 @@ impl Upload {
         })
     }
 
-    /// Gives it a new tag, and has the profile name that. The inbox's name for it changes too, so it takes over no stored bytes.
-    /// Its verdict still answers for what went before.
-    pub fn make_tag(&mut self, profile: &mut Profile, first_day: Day) {
-        self.waived = profile.waived.clone();
-        let kept = self.record.as_ref().and_then(|(record, _)| record.lock().kept().cloned());
-        self.past = kept.map_or(self.past, |kept| kept.past_under(&self.waived, self.never_twice));
-        let origin = Origin::waiving(rand::random(), &profile.policy, self.waived.clone(), self.past, first_day);
-        let tag = origin.tag(profile.story.as_deref());
-        (self.tag, self.first_day, self.is_first) = (tag, first_day, true);
-        (profile.item, profile.first_day) = (Some(tag), first_day);
+    /// Takes the waiver and the first day of a file's next session. It keeps its tag, so the log counts all of them together.
+    pub fn go_on_with(&mut self, profile: &Profile) {
+        self.is_first &= profile.first_day != Session::ANY_DAY;
+        (self.waived, self.first_day) = (profile.waived.clone(), profile.first_day);
     }
 
     pub fn manifest(&self) -> &Manifest {
@@ -176,7 +189,7 @@ impl Upload {
     /// The bureau at which an earlier attempt began.
     pub fn begun_at(&self) -> Option<String> {
         let (record, choice) = self.record.as_ref()?;
-        record.lock().kept().filter(|kept| kept.waived == self.waived)?.bureaus.get(choice).cloned()
+        record.lock().kept()?.bureaus.get(choice).cloned()
     }
 
     /// Forgets that bureau.
@@ -187,16 +200,17 @@ impl Upload {
     fn note(&self, change: impl FnOnce(&mut BTreeMap<String, String>, &str)) -> anyhow::Result<()> {
         let Some((record, choice)) = &self.record else { return Ok(()) };
         let mut record = record.lock();
-        let kept = record.kept().filter(|kept| kept.waived == self.waived);
-        let mut bureaus = kept.map(|kept| kept.bureaus.clone()).unwrap_or_default();
+        let (mut bureaus, waived) =
+            record.kept().map(|kept| (kept.bureaus.clone(), kept.waived.clone())).unwrap_or_default();
         change(&mut bureaus, choice);
-        record.keep(Kept {
-            tag: self.tag,
-            first_day: self.first_day,
-            waived: self.waived.clone(),
-            past: self.past,
-            bureaus,
-        })
+        let waived = waived.and(&self.waived);
+        record.keep(Kept { tag: self.tag, first_day: self.first_day, waived, past: self.past, bureaus })
+    }
+
+    fn keep_first_day(&self, first_day: Day) -> anyhow::Result<()> {
+        let Some((record, _)) = &self.record else { return Ok(()) };
+        let mut record = record.lock();
+        record.kept().cloned().map_or(Ok(()), |kept| record.keep(Kept { first_day, ..kept }))
     }
 
     /// Whether the inbox may have stored the file, although it has not said so.
@@ -260,10 +274,13 @@ impl Upload {
     /// Asks about her other attempts, and for the disowned anchors. Call it once the file is stored, so that it also finds
     /// those that a copy of her home made meanwhile, and before the line is closed. `None` if no answer comes.
     pub async fn earlier(&self, line: &Line) -> Option<Earlier> {
-        let asked = (!self.is_first).then_some((self.tag, self.first_day));
+        let asked = (!self.is_first || self.record.is_some()).then_some((self.tag, self.first_day));
         let (findings, own) = timeout(LOG_PATIENCE, line.client().inquire(asked)).await.ok()??;
         let none = Grounds { anchors: Some(Default::default()), last_day: Day(0), speed: Speed::AtAnySpeed };
-        let (_, mut attempts, theirs) = findings.item.unwrap_or((self.tag, Attempts::default(), none));
+        // If neither her home, the inbox nor the log has a trace of another attempt, the log's doubts are about none.
+        let found = findings.item.filter(|(_, attempts, _)| !self.is_first || attempts.sessions > 0);
+        let (_, attempts, theirs) = found.unwrap_or((self.tag, Attempts::default(), none));
+        let mut attempts = self.across_waivers(attempts, &findings.waived);
         let mut grounds = Grounds {
             anchors: theirs.anchors.map(|theirs| &theirs | &own),
             last_day: theirs.last_day.max(findings.today),
@@ -271,19 +288,34 @@ impl Upload {
         };
         self.past.limit(&mut attempts, &mut grounds.anchors);
         let disowned = disownings::learn(&self.reporter, findings.disowned).ok()?;
-        Some(Earlier { attempts, fall: disowned.and_then(|list| grounds.fall(&list)), grounds })
+        Some(Earlier { attempts, grounds, disowned })
     }
 
-    /// The count over all attempts, from this one's final tally and whether the log has its count. It heeds no disowning.
-    pub(crate) fn count(&self, tally: &Tally, is_closed: bool, earlier: Option<&Earlier>) -> Account {
-        Account::new(self.manifest.size, tally, is_closed, earlier, self.never_twice)
+    /// A file's tag stands for its story and her whole policy, so its attempts' terms can differ only in their waivers.
+    fn across_waivers(&self, attempts: Attempts, logged: &Waiver) -> Attempts {
+        let Some((record, _)) = &self.record else { return attempts };
+        let all = record.lock().kept().iter().fold(self.waived.and(logged), |all, kept| all.and(&kept.waived));
+        let keys_prove_the_rest = !self.policy.never_twice && !self.policy.without(&all).asks_nothing();
+        match attempts.doubt {
+            _ if all != self.waived => attempts.doubting(Doubt::OtherTerms),
+            // No attempt waived more than this one, so each key left with a proof of all that is still asked.
+            Some(Doubt::OtherTerms) if keys_prove_the_rest => Attempts { doubt: None, ..attempts },
+            _ => attempts,
+        }
     }
 
-    /// The same, and it does.
+    /// Of all attempts, from this one's final tally and whether the log has its count.
+    pub(crate) fn testimony(&self, tally: &Tally, is_closed: bool, earlier: Option<&Earlier>) -> Testimony {
+        self.own(tally, is_closed).testimony(earlier)
+    }
+
+    /// The verdict and the count of bytes that follow from that.
     pub fn settle(&self, tally: &Tally, is_closed: bool, earlier: Option<&Earlier>) -> Account {
-        earlier
-            .into_iter()
-            .fold(self.count(tally, is_closed, earlier), |account, earlier| account.after(tally, earlier))
+        Account::new(self.manifest.size, self.own(tally, is_closed), earlier, &self.waived)
+    }
+
+    fn own(&self, tally: &Tally, is_closed: bool) -> Own {
+        Own { tally: *tally, is_closed, never_twice: self.policy.never_twice }
     }
 
     async fn keep_trying(
@@ -328,7 +360,7 @@ impl Upload {
             // A stream that fails closes the pipe, and knows better why.
             biased;
             Err(why) = stream.carry_keyed(MARK, theirs, &nudge) => Err(why.into()),
-            outcome = self.converse(ours, guard, told) => outcome,
+            outcome = self.converse(line, ours, guard, told) => outcome,
             never = news.pass_on(stream.id(), &nudge) => never,
         };
         timeout(CLOSE_PATIENCE, stream.close(false)).await.ok();
@@ -337,6 +369,7 @@ impl Upload {
 
     async fn converse(
         &self,
+        line: &Line,
         mut inbox: DuplexStream,
         guard: &Guard<impl Check>,
         told: &watch::Sender<Progress>,
@@ -347,7 +380,13 @@ impl Upload {
         let mut wait = Duration::ZERO;
         loop {
             let answer = next_answer(&mut inbox).await?;
-            self.is_unanswered.store(false, Ordering::Relaxed);
+            let has_some = matches!(answer, Answer::Stored(_) | Answer::Missing { held_bytes: 1.., .. });
+            let is_first_answer =
+                !matches!(answer, Answer::Checking(_)) && self.is_unanswered.swap(false, Ordering::Relaxed);
+            if is_first_answer && has_some && self.is_first && self.record.is_some() && self.manifest.size > 0 {
+                self.keep_first_day(Session::ANY_DAY).map_err(Setback::Final)?;
+                return Err(Setback::Final(Forgotten.into()));
+            }
             match answer {
                 Answer::Stored(folder) => return Ok(self.manifest.path_in(&folder)),
                 Answer::Checking(bytes) => {
@@ -359,7 +398,12 @@ impl Upload {
                 Answer::Missing { pieces, held_bytes } => {
                     self.is_handed_over.store(false, Ordering::Relaxed);
                     self.send_pieces(&mut inbox, &pieces, held_bytes, guard, told).await?;
-                    continue;
+                    if self.record.is_some() {
+                        continue;
+                    }
+                    // An item is stored, and so can be certified, only once no copy of her home can take it for unsent.
+                    line.client().note_handover().await.ok_or(NoReply::Refused(Refusal::Closed))?;
+                    self.is_handed_over.store(true, Ordering::Relaxed);
                 }
                 other => return Err(other.into()),
             }
@@ -371,7 +415,7 @@ impl Upload {
         frame(&Ask::Offer { secret: self.secret(), manifest: self.manifest.clone() })
     }
 
-    /// The next offer goes right behind them.
+    /// A file's next offer goes right behind them.
     async fn send_pieces(
         &self,
         inbox: &mut DuplexStream,
@@ -397,8 +441,11 @@ impl Upload {
                 read.context("cannot read the file; did it change?").map_err(Setback::Final)?;
                 writer.write_all(&frame(&Ask::Piece { id, index, bytes })).await?;
             }
-            self.is_handed_over.store(true, Ordering::Relaxed);
-            Ok(writer.write_all(&self.offer()).await?)
+            if self.record.is_some() {
+                self.is_handed_over.store(true, Ordering::Relaxed);
+                writer.write_all(&self.offer()).await?;
+            }
+            Ok(())
         };
         let read = async {
             told.send_replace(Progress::Held(held_bytes));

@@ -183,7 +183,7 @@ fn an_item_that_lacks_receipts_never_has_its_content_proved() {
 fn a_fault_that_another_tally_found_keeps_its_whole_count() {
     let (mut eve, mut tally) = (Tally::new(Question::default()), Tally::new(Question::default()));
     (0..25).for_each(|_| eve.fault(Fault::Pruned, String::new));
-    tally.adopt(Fault::Pruned, eve.report().faults[&Fault::Pruned].clone());
+    tally.adopt(Day(1), Fault::Pruned, eve.report().faults[&Fault::Pruned].clone());
     assert_eq!(tally.report().faults[&Fault::Pruned].count, 25);
 }
 
@@ -221,6 +221,43 @@ fn an_item_has_its_content_proved_only_in_an_audit_that_reaches_back_to_its_firs
     };
     assert_eq!([(None, None, Some(1)), (Some(8), Some(8), Some(1)), (None, Some(8), None)].map(proved), [1; 3]);
     assert_eq!([(Some(8), None, Some(1)), (Some(9), Some(8), Some(1)), (None, None, None)].map(proved), [0; 3]);
+}
+
+/// The items and those that are Proved, of whole sessions that each have a tag, a first day and perhaps a waiver.
+fn count_of(mut tally: Tally, sessions: &[(u8, u16, bool)]) -> (u64, u64) {
+    for (nonce, &(tag, first_day, waives)) in (0..).zip(sessions) {
+        let mut context = context(STAGES);
+        (context.session.item, context.session.first_day) = (Some(ItemTag([tag; 16])), Some(Day(first_day)));
+        (context.policy, context.session.nonce) = (never("CN"), [nonce; 16]);
+        context.session.waived.never.extend(waives.then(|| "BE".parse::<Country>().unwrap()));
+        let circuit = Circuits::default().add(&context).unwrap();
+        let measured = Ok(Timings::summed(&[3_000, 30_000, 6_000]).into());
+        let claim = Claim { seq: 0, snapshot: SnapshotId { number: 1, hash: None }, lease_age_ms: 0, measured };
+        tally.receipt(&circuit, Day(9), &claim, Verdict::FORGED, None);
+        tally.opening_or_closing(&circuit, &Body::Close { count: 1 });
+    }
+    let report = tally.report();
+    (report.items, report.items_with_content_proved)
+}
+
+#[test]
+fn an_item_is_one_through_all_its_waivers() {
+    let count = |sessions: &[_]| count_of(Tally::new(Question::default()), sessions);
+    assert_eq!(count(&[(1, 0, true), (2, 9, true)]), (1, 0));
+    assert_eq!(count(&[(1, 8, false), (1, 0, true), (2, 8, true), (3, 9, false)]), (2, 1));
+    assert_eq!(count(&[(1, 8, false), (1, 8, true)]), (1, 0));
+}
+
+#[test]
+fn a_prune_or_a_loss_puts_in_doubt_only_the_items_that_had_begun() {
+    for (fault, last_day, proved) in [(Fault::Pruned, 6, 2), (Fault::Restored, 7, 1), (Fault::NewWitnesses, 9, 0)] {
+        let mut tally = Tally::new(Question::default());
+        tally.fault_until(Day(last_day), fault, String::new);
+        assert_eq!(count_of(tally, &[(1, 7, false), (2, 9, false)]), (2, proved));
+    }
+    let mut tally = Tally::new(Question::default());
+    tally.fault(Fault::Rewritten, String::new);
+    assert_eq!(count_of(tally, &[(1, 9, false)]), (1, 0));
 }
 
 /// Of one session with a Proved round trip, a gap and no closing count.

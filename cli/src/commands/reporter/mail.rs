@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use alibi_client::{Bureaus, Client, Profile, Reporter};
 use alibi_newsroom::loan;
-use alibi_newsroom::mail::{Facts, Fallen, Fetched, Host, Item, Mailbox, News, Outbox, Reply, State, Unjudged};
+use alibi_newsroom::mail::{Facts, Fallen, Fetched, Host, Item, Mailbox, News, Outbox, Reply, Shown, State, Unjudged};
 use alibi_newsroom::transfer::Line;
 use alibi_proof::Waiver;
 use alibi_protocol::mail::ItemId;
@@ -173,7 +173,7 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
         Some(terminal) => outbox.tend(None, terminal).await,
         None => Ok(true),
     };
-    let has_stopped = sends && outbox.list()?.items.iter().any(|item| item.is_unasked);
+    let has_stopped = sends && outbox.has_stopped_asking()?;
     let mut unjudged = None;
     if sends && tended.is_ok() && !has_stopped {
         let terminal = Terminal::new(&asked.way_in)?;
@@ -302,16 +302,16 @@ pub fn in_json(item: &Item, disowned: Option<&Disowned>) -> serde_json::Value {
 
 fn in_words(item: &Item, disowned: Option<&Disowned>) -> String {
     let state = match &item.state_to_show(disowned) {
-        State::Waiting { trouble: None } => {
+        Shown::Waiting { trouble: None } => {
             "waiting: it goes with `alibi outbox`, or while `alibi app` runs".to_owned()
         }
-        State::Waiting { trouble: Some(why) } if item.would_waive().is_some() => {
+        Shown::Waiting { trouble: Some(why) } if item.would_waive().is_some() => {
             format!("waiting: {why}. For this item, that is `alibi outbox --anyway {:.8}`", item.id)
         }
-        State::Waiting { trouble: Some(why) } => format!("waiting: {why}"),
-        State::Stopped => "stopped at your --stop-after; `alibi outbox --resume` lets it go on".to_owned(),
-        State::Stored { keeping: Some(why), .. } => format!("an editor has it, but {why}"),
-        State::Stored { bureau, facts, .. } => {
+        Shown::Waiting { trouble: Some(why) } => format!("waiting: {why}"),
+        Shown::Stopped => "stopped at your --stop-after; `alibi outbox --resume` lets it go on".to_owned(),
+        Shown::Stored { keeping: Some(why), .. } => format!("an editor has it, but {why}"),
+        Shown::Stored { bureau, facts, .. } => {
             let stop = if item.is_unasked { format!("; {UNASKED}") } else { String::new() };
             format!("stored at {bureau}, for an editor to fetch; as last judged, {}{stop}", facts_in_words(facts))
         }

@@ -4,12 +4,12 @@ use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::pin::pin;
 use std::process::ExitCode;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use alibi_client::{Bureaus, Outlook, Profile, Reporter};
-use alibi_newsroom::transfer::upload::{Progress, TooEarly, Upload, earlier_day, waiver_after};
+use alibi_newsroom::transfer::upload::{Forgotten, Progress, TooEarly, Upload, earlier_day, waiver_after};
 use alibi_newsroom::transfer::{Account, Estimate, Line};
-use alibi_records::receipts::{Attempts, Content, Day};
+use alibi_records::receipts::{Attempts, Content, Session};
 use anyhow::{Context, anyhow};
 use indicatif::{DecimalBytes, HumanCount, HumanDuration, ProgressBar, ProgressStyle};
 use serde_json::json;
@@ -90,12 +90,12 @@ pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
         let Some(waived) = entered.as_ref().err().and_then(|why| waiver_after(&profile, why)) else {
             break entered.map_err(nothing_sent)?;
         };
-        // A waiver would begin it again too, and another bureau may need none.
+        // Another bureau may need no waiver.
         if std::mem::replace(&mut profile.bureaus, chosen.clone()) != chosen {
             upload.begin_elsewhere()?;
         } else {
             profile.waived = waived;
-            upload.make_tag(&mut profile, Day::of(SystemTime::now()));
+            upload.go_on_with(&profile);
         }
     };
     json.note(json!({ "waived": profile.waived.if_any() }));
@@ -114,15 +114,18 @@ pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
     let (mut stop, mut meter) = (pin!(crate::signals::stop_signal()?), Meter::new(upload.manifest().size));
     let send = async {
         loop {
-            match upload.send(&line, |progress| meter.show(progress, &line)).await {
-                Err(why) if why.is::<TooEarly>() => {
-                    let first_day = earlier_day(&line, profile.first_day).await?;
-                    running::close(&line).await;
-                    upload.make_tag(&mut profile, first_day);
-                    line = connect(&reporter, profile.clone(), &chosen, &upload).await?.0;
-                }
+            profile.first_day = match upload.send(&line, |progress| meter.show(progress, &line)).await {
+                Err(why) if why.is::<TooEarly>() => earlier_day(&line, profile.first_day).await?,
+                Err(why) if why.is::<Forgotten>() => Session::ANY_DAY,
                 stored => return stored,
+            };
+            let unproved = running::close(&line).await.0.unproved.trips;
+            if let Some(most) = &mut profile.stop_after {
+                *most = u64::from(*most).saturating_sub(unproved) as u32;
+                anyhow::ensure!(*most > 0, "it has stopped at your --stop-after");
             }
+            upload.go_on_with(&profile);
+            line = connect(&reporter, profile.clone(), &chosen, &upload).await?.0;
         }
     };
     let stored = tokio::select! {
@@ -154,7 +157,7 @@ pub async fn run(asked: &SendFile) -> anyhow::Result<ExitCode> {
     }
     anyway::check(&profile.waived, "delivered")?;
     anyhow::ensure!(
-        saved && asked.accept.passes(account.is_all_proved(), account.content.is_proved()),
+        saved && asked.accept.passes(account.facts.all_proved, account.facts.content_proved),
         "delivered, but not all of it is Proved and saved"
     );
     Ok(ExitCode::SUCCESS)
@@ -168,10 +171,10 @@ fn tell_count(account: &Account, others: Option<Attempts>, json: &Json) {
     // Scripts for release 0.8.0 read this. With no answer, the whole is now null.
     others.iter().for_each(|_| earlier["is_unanswered"] = false.into());
     json.note(json!({ "bytes": bytes, "earlier": earlier }));
-    json.note(json!({ "content": account.content, "content_proved": account.content.is_proved() }));
-    let speed = account.speed;
-    json.note(json!({ "speed": account.content.is_proved().then_some(speed) }));
-    json.note(json!({ "unproved_round_trips": account.unproved_trips }));
+    json.note(json!({ "content": account.facts.content, "content_proved": account.facts.content_proved }));
+    let speed = account.facts.speed;
+    json.note(json!({ "speed": account.facts.content_proved.then_some(speed) }));
+    json.note(json!({ "unproved_round_trips": account.facts.unproved_round_trips }));
     let Attempts { sessions, proved, unproved, missing, .. } = others.unwrap_or_default();
     if sessions > 0 {
         let [proved, unproved, missing] = [proved, unproved, missing].map(HumanCount);
@@ -186,7 +189,7 @@ fn tell_count(account: &Account, others: Option<Attempts>, json: &Json) {
         Some(gap) => eprintln!(
             "Over the round trips that can be counted, {bound}{unproved} bytes went Unproved\n{gap}. So the count of \
              Unproved round trips is at least {}",
-            HumanCount(account.unproved_trips)
+            HumanCount(account.facts.unproved_round_trips)
         ),
     }
     account.fall.iter().for_each(|fall| eprintln!("Its proofs do not stand: {fall}"));
@@ -194,7 +197,7 @@ fn tell_count(account: &Account, others: Option<Attempts>, json: &Json) {
         let unknown = HumanCount(account.unknown);
         eprintln!("Up to {unknown} more have no known verdict; an editor's audit shows their receipts");
     }
-    match (account.content, account.is_all_proved()) {
+    match (account.facts.content, account.facts.all_proved) {
         (Content::Proved, true) => eprintln!("All of its content went by Proved round trips ({speed})"),
         (Content::Proved, false) => eprintln!(
             "All of its content went by Proved round trips ({speed}). The others may have crossed a forbidden country, but \

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use alibi_newsroom::disownings;
-use alibi_newsroom::mail::{Record, Recorded, State};
+use alibi_newsroom::mail::{Record, Recorded, Shown};
 use serde_json::json;
 
 use super::HomeArgs;
@@ -35,11 +35,11 @@ pub struct Sent {
 /// It uses no network.
 pub fn run(asked: &Sent) -> anyhow::Result<ExitCode> {
     let reporter = asked.home.reporter()?;
-    let (record, disowned) = (Record::of(&reporter), disownings::known(&reporter));
+    let record = Record::of(&reporter);
     if asked.keep || asked.keep_none {
         record.keep(asked.keep)?;
     }
-    let (mut listed, mut is_whole) = (Vec::new(), true);
+    let (mut listed, mut is_whole, disowned) = (Vec::new(), true, disownings::known(&reporter)?);
     for slip in record.slips()?.iter().rev() {
         let opened = record.open(slip).inspect_err(|why| eprintln!("alibi: {why:#}"));
         is_whole &= opened.is_ok();
@@ -54,7 +54,7 @@ pub fn run(asked: &Sent) -> anyhow::Result<ExitCode> {
         }
         let (time, files) = (time_in_words(item.posted_ms), files_in_words(item.files, item.files_bytes));
         println!("{}  {time}  {:?}  {files}", item.id, item.story);
-        if let State::Stored { bureau, facts, .. } = item.state_to_show(disowned.as_ref()) {
+        if let Shown::Stored { bureau, facts, .. } = item.state_to_show(disowned.as_ref()) {
             println!("  {}", plain(&format!("stored at {bureau}; {}", facts_in_words(&facts))));
         }
         item.waived().if_any().iter().for_each(|waiver| println!("  {}", waiver.warning()));

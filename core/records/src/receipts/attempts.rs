@@ -1,10 +1,11 @@
-//! What the log has of the sessions in which a reporter has tried to send one item, and the verdict that follows.
+//! What the log has of the sessions in which a reporter has tried to send one item.
 
 use alibi_base::PublicKey;
 use alibi_proof::{Reason, Verdict, Waiver};
 use serde::{Deserialize, Serialize};
 
 use crate::receipts::{Context, ItemTag, Session, SessionId, short_hash};
+use crate::verdict::Testimony;
 
 alibi_base::byte_string!(
     /// One sender's item. Another reporter who has seen its tag can add no attempt to it.
@@ -43,7 +44,7 @@ pub enum Doubt {
     Pruned,
     #[error("an attempt at the item had another policy, waiver or story")]
     OtherTerms,
-    #[error("the log has no Proved receipt of the item")]
+    #[error("the log has no Proved receipt of the item, or no word that its attempts delivered it")]
     NoProof,
     #[error("an attempt under never-twice, or by a release up to 0.8.0, lacks its closing count or a receipt")]
     Uncounted,
@@ -52,7 +53,7 @@ pub enum Doubt {
     Unheard,
 }
 
-/// Whether all of an item's content went by Proved round trips. The worst is first, so the least of its parts' is the whole's.
+/// Whether all of an item's content went by Proved round trips. Only [`Testimony::facts`] decides that. The worst is first.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Content {
@@ -65,27 +66,6 @@ pub enum Content {
 }
 
 impl Content {
-    /// The one rule, for the sender, the log, the desk, an audit and `verify`.
-    pub fn of(is_exposed: bool, has_every_receipt: bool) -> Self {
-        match (is_exposed, has_every_receipt) {
-            (true, _) => Self::NotProved,
-            (false, false) => Self::NotKnown,
-            (false, true) => Self::Proved,
-        }
-    }
-
-    /// The same, unless something else shows that a receipt may be lacking.
-    #[must_use]
-    pub fn given(self, has_every_receipt: bool) -> Self {
-        self.min(Self::of(false, has_every_receipt))
-    }
-
-    /// The same for an item of whose policy this was waived.
-    #[must_use]
-    pub fn under(self, waived: &Waiver) -> Self {
-        if waived.is_empty() { self } else { self.min(Self::Waived) }
-    }
-
     pub fn is_proved(self) -> bool {
         self == Self::Proved
     }
@@ -119,6 +99,28 @@ impl Context {
 }
 
 impl Attempts {
+    /// One session's. It has no count of what is `missing` unless it was closed.
+    pub fn of_session(proved: u64, unproved: u64, missing: Option<u64>, needs_every_receipt: bool) -> Self {
+        let doubt = (needs_every_receipt && missing != Some(0)).then_some(Doubt::Uncounted);
+        let (unclosed, missing) = (missing.is_none().into(), missing.unwrap_or(0));
+        Self { sessions: 1, unclosed, proved, unproved, missing, doubt, ..Self::default() }
+    }
+
+    /// These and others at the same item. The worse of the two limits the whole.
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            sessions: self.sessions.saturating_add(other.sessions),
+            unclosed: self.unclosed.saturating_add(other.unclosed),
+            proved: self.proved.saturating_add(other.proved),
+            unproved: self.unproved.saturating_add(other.unproved),
+            missing: self.missing.saturating_add(other.missing),
+            is_exposed: self.is_exposed || other.is_exposed,
+            is_partial: self.is_partial || other.is_partial,
+            doubt: self.doubt.into_iter().chain(other.doubt).min(),
+        }
+    }
+
     /// Whether every one of their round trips has its receipt in the count.
     pub fn is_counted(&self) -> bool {
         !self.is_partial && (self.unclosed, self.missing) == (0, 0)
@@ -135,8 +137,8 @@ impl Attempts {
         self.doubt == Some(Doubt::Unheard)
     }
 
-    /// Of what they carried, under their sessions' policy. See [`Content::under`].
+    /// The verdict, if nothing was waived and no anchor is disowned.
     pub fn content(&self) -> Content {
-        Content::of(self.is_exposed, self.doubt.is_none())
+        Testimony::from(*self).facts(&Waiver::default(), None).content
     }
 }

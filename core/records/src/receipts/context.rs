@@ -142,6 +142,11 @@ impl Context {
 }
 
 impl Session {
+    /// The first day of a session that [retires its tag](Self::retires_its_tag).
+    pub const RETIRING_DAY: Day = Day(0);
+    /// That of any other whose item may have had attempts on any day.
+    pub const ANY_DAY: Day = Day(1);
+
     /// Starts a session, on the client's one of the shards that are `open` now.
     pub fn start(client: PublicKey, nonce: [u8; 16], open: &[u16], story: Option<String>) -> Self {
         let shard = open.get(Self::slot(&client, open.len())).copied().unwrap_or(0);
@@ -152,6 +157,11 @@ impl Session {
     /// receipt has carried anything readable. Up to release 0.8.0, the client's own verdict was enough.
     pub fn keys_wait_for_log(&self) -> bool {
         self.item.is_some() && self.first_day.is_some()
+    }
+
+    /// Whether it carries nothing of its item, and only tells the log that this goes on under another tag, with more waived.
+    pub fn retires_its_tag(&self) -> bool {
+        self.first_day == Some(Self::RETIRING_DAY) && !self.waived.is_empty()
     }
 
     /// Which of so many is this client's. Clients that share a slot for one count have neighbouring ones for any other.

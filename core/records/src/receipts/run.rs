@@ -106,6 +106,11 @@ impl Run {
         Self::with_body(client, context, Body::DELIVERY)
     }
 
+    /// Signs [`Body::HANDOVER`], likewise.
+    pub fn handover(client: &Identity, context: Hash) -> Self {
+        Self::with_body(client, context, Body::HANDOVER)
+    }
+
     /// Signs a shift, under its circuit's context.
     pub fn shift(client: &Identity, context: Hash, shift: Shift) -> Self {
         Self::with_body(client, context, Body::Shift(shift))
@@ -165,9 +170,17 @@ pub(crate) fn message(context: &Hash, body: &Body) -> Vec<u8> {
 impl Body {
     /// The sender's word that a bureau has stored the session's sealed item. It is an opening, so the witnesses keep it.
     pub const DELIVERY: Self = Self::Open { number: u32::MAX };
+    /// Her word that a bureau has taken every piece of it from the sessions of its tag. It is saved before she has the bureau
+    /// store them, and so before any editor can have the item.
+    pub const HANDOVER: Self = Self::Open { number: u32::MAX - 1 };
+
+    /// Whether it is one of those two.
+    pub fn says_all_has_gone(&self) -> bool {
+        [Self::DELIVERY, Self::HANDOVER].contains(self)
+    }
 
     pub fn opens_a_lent_session(&self) -> bool {
-        matches!(self, Self::Open { number: FIRST_LENT_OPENING.. }) && *self != Self::DELIVERY
+        matches!(self, Self::Open { number: FIRST_LENT_OPENING.. }) && !self.says_all_has_gone()
     }
 
     /// Empty for an opening or a closing count.

@@ -1,7 +1,7 @@
 //! A replica's part in keeping the [bureaus' facts](super) and their [marks](crate::marks) at the witnesses.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use alibi_base::PublicKey;
 use alibi_records::Network;
@@ -13,6 +13,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::{Bureaus, Fact, Former, Leave, Limit, bureau_of};
 use crate::calls::{AddMarks, GetAccounts};
+use crate::date;
 use crate::marks::{Accounts, Doubt, Note};
 use crate::state::{Command, State};
 
@@ -24,6 +25,7 @@ const TOPICS_AT_ONCE: usize = 16;
 const FACTS_A_COMMAND: usize = 64;
 
 pub(crate) struct Keeper {
+    node: Node,
     replica: Replica<State>,
     witnesses: Witnesses,
     writer: Writer,
@@ -31,9 +33,9 @@ pub(crate) struct Keeper {
 }
 
 impl Keeper {
-    pub fn new(replica: &Replica<State>, witnesses: Witnesses, writer: Writer) -> Arc<Self> {
+    pub fn new(node: &Node, replica: &Replica<State>, witnesses: Witnesses, writer: Writer) -> Arc<Self> {
         let noted = Reader::new(&witnesses, Topic::Bureaus);
-        Arc::new(Self { replica: replica.clone(), witnesses, writer, noted })
+        Arc::new(Self { node: node.clone(), replica: replica.clone(), witnesses, writer, noted })
     }
 
     /// Anyone may call, but only an enrolled endpoint's warrant costs the witnesses anything.
@@ -62,7 +64,9 @@ impl Keeper {
         let (own, roster, released, vouched, sound_from) = self.replica.read(look).await?;
         let (mut all, has_marks) = (Bureaus(&own.0 | &*noted), noted.contains(&Fact::HasMarks));
         released.endpoints().filter(|(key, _)| !roster.is_node(key)).for_each(|(key, bureau)| all.inherit(key, bureau));
-        all.follow(&roster, Day::of(SystemTime::UNIX_EPOCH + alibi_net::clock::wall() + LAST_LEASE));
+        // Until a majority bears out a date, an endpoint that has gone counts as serving still.
+        let now = if all.undated(&roster).is_empty() { None } else { date::borne_out(&self.node, &self.replica).await };
+        all.follow(&roster, now.map(|now| Day::of(now + LAST_LEASE)));
         all.0.remove(&Fact::HasMarks);
         self.add(Topic::Bureaus, &Vec::from_iter(all.0.difference(&noted))).await?;
 
@@ -166,7 +170,7 @@ mod tests {
 
     fn keeper(lone: &Lone) -> Arc<Keeper> {
         let writer = Writer::new(lone.witnesses.clone(), alibi_replica::GroupName::Directory, &lone.identity);
-        Keeper::new(&lone.replica, lone.witnesses.clone(), writer)
+        Keeper::new(&lone.node, &lone.replica, lone.witnesses.clone(), writer)
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -179,7 +183,7 @@ mod tests {
         }
         assert_eq!(lone.replica.local(State::head).unwrap(), blank().0.head());
         let own = Writer::new(lone.witnesses.clone(), alibi_replica::GroupName::Directory, &lone.identity);
-        let heir = Keeper::new(&restored.replica, lone.witnesses.clone(), own);
+        let heir = Keeper::new(&restored.node, &restored.replica, lone.witnesses.clone(), own);
         assert_eq!(heir.former(0).await.unwrap().bookmarks.len(), 40);
         // The directory then gives them to witnesses that have lost them.
         heir.bring_in_step().await.unwrap();
@@ -218,7 +222,7 @@ mod tests {
         enrol(&keys[1..]).await.unwrap();
         keeper(&lone).bring_in_step().await.unwrap();
         let writer = Writer::new(founded.witnesses.clone(), alibi_replica::GroupName::Directory, &founded.identity);
-        let moved = Keeper::new(&lone.replica, founded.witnesses.clone(), writer);
+        let moved = Keeper::new(&lone.node, &lone.replica, founded.witnesses.clone(), writer);
         moved.bring_in_step().await.unwrap();
         enrol(&keys[..1]).await.unwrap();
         moved.bring_in_step().await.unwrap();

@@ -21,7 +21,7 @@ pub struct Trace {
     ranges: usize,
     /// All but the counts.
     found: Attempts,
-    /// Whether a session has its client's word that the item was stored.
+    /// Whether a session has its client's word that all of the item has gone to a bureau.
     pub is_delivered: bool,
     /// The day from which losses were looked for.
     pub(super) since: Day,
@@ -51,7 +51,7 @@ impl Trace {
     pub fn follow(&mut self, view: &View, segment: u64, sessions: BTreeSet<SessionId>) -> Result<(), ReadError> {
         let followed = view.follow(segment, sessions.clone(), |session, context, stored| {
             self.found.is_exposed |= stored.verdicts.iter().any(|verdict| context.may_expose_content(*verdict));
-            self.is_delivered |= stored.body == Body::DELIVERY;
+            self.is_delivered |= stored.body.says_all_has_gone();
             self.evidence.take(context, stored);
             self.take(session, context.needs_every_receipt(), &stored.body, &stored.verdicts);
         });
@@ -112,25 +112,27 @@ impl Trace {
         }
     }
 
+    /// For a certificate. Unless these sessions have delivered the item, whoever has it got it some other way.
+    pub fn expect_delivery(&mut self) {
+        if !self.is_delivered {
+            self.found = self.found.doubting(Doubt::NoProof);
+        }
+    }
+
     pub fn waived(&self) -> &Waiver {
         &self.evidence.waived
     }
 
     pub fn total(&self) -> Attempts {
-        let mut total = Attempts { sessions: self.found.sessions.max(self.sessions.len() as u64), ..self.found };
-        for claimed in self.sessions.values() {
-            total.unclosed += u64::from(claimed.missing().is_none());
-            total.proved += members(&claimed.saved) - members(&claimed.unproved);
-            total.unproved += members(&claimed.unproved);
-            total.missing = total.missing.saturating_add(claimed.missing().unwrap_or(0));
-        }
+        let each = self.sessions.values().map(|claimed| {
+            let (saved, unproved) = (members(&claimed.saved), members(&claimed.unproved));
+            Attempts::of_session(saved - unproved, unproved, claimed.missing(), claimed.needs_every_receipt)
+        });
+        let sessions = self.found.sessions.max(self.sessions.len() as u64);
+        let total = Attempts { sessions, ..each.fold(self.found, Attempts::and) };
         let doubts = [
             (self.evidence.terms.len() > 1).then_some(Doubt::OtherTerms),
             (!self.evidence.has_proof()).then_some(Doubt::NoProof),
-            self.sessions
-                .values()
-                .any(|it| it.needs_every_receipt && it.missing() != Some(0))
-                .then_some(Doubt::Uncounted),
             (self.has_unheard && self.needs_every_attempt()).then_some(Doubt::Unheard),
         ];
         doubts.into_iter().flatten().fold(total, Attempts::doubting)
@@ -264,6 +266,16 @@ mod tests {
         let mut seen_before = whole();
         seen_before.expect(2);
         assert_eq!((seen_before.total().sessions, seen_before.total().doubt), (2, Some(Doubt::Loss)));
+    }
+
+    #[test]
+    fn proved_round_trips_certify_no_item_that_they_did_not_deliver() {
+        let certified = |is_delivered| {
+            let mut trace = all(false, [Trace { is_delivered, ..one(false, &[(0, true)], Some(1)) }]);
+            trace.expect_delivery();
+            trace.total().content()
+        };
+        assert_eq!([true, false].map(certified), [Content::Proved, Content::NotKnown]);
     }
 
     #[test]

@@ -58,6 +58,7 @@ impl Census {
         };
         let mut trace = self.take(client, item, first_day, age).await.ok_or(Unavailable::NoQuorum)?;
         trace.expect(sessions_seen);
+        trace.expect_delivery();
         let (attempts, rests_on) = (trace.total(), trace.grounds().anchors);
         let Evidence { mut terms, waived, days, circuits, left_out, .. } = trace.evidence;
         if !terms.iter().all(|(story, _)| scope.matcher().takes_story(story.as_deref())) {

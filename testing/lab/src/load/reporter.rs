@@ -85,7 +85,12 @@ pub(super) fn news(event: Event) -> Option<What> {
         Event::Saved { id, verdict, tag, .. } => What::Saved { id, verdict, restarted: tag.is_none() },
         Event::Ready(_) | Event::Blocked(_) => What::Settled,
         Event::Replied { tag, .. } => What::Replied { tag, intact: false },
-        Event::Bell { .. } | Event::Findings(..) | Event::Forecast(_) | Event::Flow(_) | Event::Closed => {
+        Event::Bell { .. }
+        | Event::Findings(..)
+        | Event::HandedOver
+        | Event::Forecast(_)
+        | Event::Flow(_)
+        | Event::Closed => {
             return None;
         }
     })
