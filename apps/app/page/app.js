@@ -67,7 +67,9 @@ onSubmit(form("protect"), async () => {
 });
 onSubmit(form("record"), async () => {
   const { is_kept, items } = shown?.home?.record ?? { is_kept: false, items: 0 };
-  if (!is_kept || confirm(`Destroy your record of ${count(items, "item")}, with the certificates? Your editors keep theirs.`)) await call("record", !is_kept);
+  const copies = shown?.home?.items.filter((item) => item.kept).length;
+  const rest = copies ? ` Your outbox still has all of ${count(copies, "item")} that an editor has, messages too, until you press Remove there.` : "";
+  if (!is_kept || confirm(`Destroy your record of ${count(items, "item")}, with the certificates? Your editors keep theirs.${rest}`)) await call("record", !is_kept);
 });
 part("unprotect").onclick = () => attempt(form("protect"), () => protect(null));
 part("show-settings").onclick = () => {

@@ -26,12 +26,25 @@ let earlier = null;
 /** @type {{ticket: number, draft: string} | null} A try at posting, until the program has said what became of it. */
 let unsure = null;
 let hasPosted = false;
+/** When she posted the item that she last wrote again. A waiver changes its id. */
+let rewritten_ms = 0;
+/** When she posted the newest that is listed, and the one that was so before her latest try at posting. */
+let [newest_ms, before_ms] = [0, Infinity];
 
 /** @param {import("./view.js").View} view @param {import("./view.js").Stored} home */
 export function showCompose(view, home) {
   const stories = new Set([...home.items, ...view.fetched, ...home.record.newest.map((sent) => sent.item), ...home.replies].map((known) => known.story));
   redraw(byId("stories", HTMLElement), [...stories], (value) => el("option", { value }));
   sealing.value = view.sealed_bytes;
+  byId("still-waits", HTMLElement).hidden = !home.items.some((item) => item.posted_ms === rewritten_ms && item.state.is !== "stored");
+  newest_ms = home.items.reduce((newest, item) => Math.max(newest, item.posted_ms), 0);
+}
+
+/** In one column her items come last, so the one that she has just posted is brought into view. Call it once that is drawn. */
+export function showPosted() {
+  if (newest_ms <= before_ms) return;
+  before_ms = Infinity;
+  if (matchMedia("(max-width: 907px)").matches) document.querySelector("#items > li")?.scrollIntoView({ block: "center" });
 }
 
 /** Puts an item that cannot go back in the form, with its files. @param {import("./view.js").Posted} item */
@@ -42,6 +55,8 @@ export async function writeAgain(item) {
   const isWeaker = item.policy.never.some((code) => !policy().never.includes(code)) || ![policy().more, ""].includes(item.policy.more);
   if (isWeaker && !confirm(`That item was ${inWords(item.policy, Infinity)}. The new one will avoid only what you choose on this page.`)) return;
   [story.value, message.value, earlier, anyway.checked] = [item.story, words, item.files ? item : null, false];
+  rewritten_ms = item.posted_ms;
+  byId("still-waits", HTMLElement).hidden = false;
   draw();
   story.focus();
 }
@@ -203,7 +218,7 @@ async function seal(letter, files, draft) {
 
 async function post() {
   if (hasPosted && !hasDraft()) return message.focus();
-  const shown = policy().never;
+  const [shown, began_ms] = [policy().never, newest_ms];
   await settled();
   if (unadded()) throw new Error(`nothing was posted: “${unadded()}” is not among your countries. Add it from the list, or clear it`);
   if (!hasPolicy()) throw new Error("first choose the countries to avoid");
@@ -221,6 +236,8 @@ async function post() {
   attached.clear();
   doubted.clear();
   draw();
+  before_ms = began_ms;
+  showPosted();
 }
 
 // A browser would leave the page for a file that is dropped beside the zone, so all of the page takes it.

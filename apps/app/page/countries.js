@@ -18,6 +18,7 @@ export const [names, outlines] = await Promise.all([call("countries"), call("app
 const map = new CountryMap(byId("map", SVGSVGElement), outlines, names, toggle);
 const [town, typed] = [byId("town", HTMLInputElement), byId("country", HTMLInputElement)];
 const [link, alert] = [byId("link", HTMLSelectElement), byId("not-avoided", HTMLElement)];
+const anyway = byId("anyway", HTMLInputElement);
 
 /** @type {import("./view.js").Avoided} */
 let saved = { never: [], more: "" };
@@ -100,7 +101,7 @@ function draw() {
   byId("chosen", HTMLElement).replaceChildren(...(chips.length ? chips : ["Click each country that your work must not pass through."]));
   byId("avoiding", HTMLElement).textContent = hasPolicy() ? sentence(inWords(policy())) : "First choose the countries to avoid.";
   // Her consent was to waiving some of the countries that she had then.
-  if (consentFor !== (consentFor = JSON.stringify(policy()))) byId("anyway", HTMLInputElement).checked = false;
+  if (consentFor !== (consentFor = JSON.stringify(policy()))) anyway.checked = false;
   if (forecastFor !== (forecastFor = JSON.stringify([policy(), savedTown]))) forecast();
 }
 
@@ -170,6 +171,11 @@ byId("names", HTMLElement).append(...Object.values(names).sort().map((value) => 
 // A name that she is still typing may go on, as Niger does to Nigeria.
 typed.oninput = (/** @type {Event} */ event) => (event instanceof InputEvent && event.inputType !== "insertReplacementText") || addTyped();
 typed.onchange = addTyped;
+// Her click also ends the typing of a country, which is on the list only a moment later. Her consent covers that one.
+anyway.onchange = () => {
+  const isTicked = anyway.checked;
+  reading = reading.then(() => (anyway.checked = isTicked));
+};
 link.onchange = window.onoffline = forecast;
 document.onvisibilitychange = () => hasLapsed && forecast();
 town.oninput = () => {

@@ -1,14 +1,14 @@
 // Her items, and her editors' replies.
 
 import { badge, byId, call, count, el, redraw, size, verdict, waived, when } from "../../web/page/web.js";
-import { drawsOn, writeAgain } from "./compose.js";
+import { drawsOn, showPosted, writeAgain } from "./compose.js";
 import { inFull, inWords, names, settled } from "./countries.js";
 import { attempt, onSubmit, sentence, why } from "./view.js";
 
 /**
  * @import { Waiver } from "../../web/page/web.js"
  * @import { Asking, Facts, Fallen, Posted, Reply, Sending, Sent, Stored, View } from "./view.js"
- * @typedef {{item: Posted, isFetched: boolean, isLeaving: boolean, reason: string, sent?: Omit<Sent, "item">}} Row
+ * @typedef {{item: Posted, isFetched: boolean, isLeaving: boolean, reason: string, unanswered?: string, sent?: Omit<Sent, "item">}} Row
  */
 
 const WAIVING = "More of your countries are waived if they cannot be proved either. All stays sealed, but may pass through them.";
@@ -33,9 +33,12 @@ export function showMail(view, home) {
     isFetched: gone.includes(item),
     isLeaving: view.sending.some(({ id }) => id === item.id),
     reason: reasonFor(item, view),
+    unanswered: view.unanswered[item.id],
     sent: record.get(item.id),
   }));
   redraw(byId("items", HTMLElement), rows, drawItem);
+  showPosted();
+  byId("items-waived", HTMLElement).textContent = view.waived_for_items ? `Asking after what you sent anyway has waived ${waived(view.waived_for_items, names)}.` : "";
   const older = home.record.items - home.record.newest.length;
   Object.assign(byId("older", HTMLElement), { hidden: older <= 0, textContent: `Show older items (${older.toLocaleString("en")})` });
   byId("record-note", HTMLElement).textContent = !home.record.is_kept ? "You keep no record of what editors have. Settings can begin one."
@@ -53,7 +56,7 @@ export function showMail(view, home) {
     return { reply, opening: item?.opening, posted_ms: item?.posted_ms ?? home.answered_ms[reply.item ?? ""] };
   });
   redraw(byId("replies", HTMLElement), replies.reverse(), drawReply);
-  byId("no-replies", HTMLElement).hidden = home.replies.length > 0;
+  byId("no-replies", HTMLElement).hidden = home.replies.length > 0 || view.asking.would_waive !== null;
   Object.assign(byId("replies-policy", HTMLElement), {
     hidden: JSON.stringify(home.replies_policy) === JSON.stringify(home.policy),
     textContent: `Until you choose countries, replies come as your latest item went: ${inWords(home.replies_policy, Infinity)}.`,
@@ -82,12 +85,16 @@ function drawUnreadable([id, cause]) {
 }
 
 /** @param {Row} row */
-function drawItem({ item, isFetched, isLeaving, reason, sent }) {
+function drawItem({ item, isFetched, isLeaving, reason, unanswered, sent }) {
   const files = item.files > 0 && `${count(item.files, "file")}, ${size(item.files_bytes)}`;
   const [standing, ...more] = standingOf(item, isFetched || item.kept !== null || sent !== undefined, isLeaving, reason);
+  const silence = !isFetched && item.state.is === "stored" && !item.is_unasked && unanswered;
+  if (silence) standing.classList.add("warn");
   const rest = item.has_left ? "A bureau keeps what it has." : "It has never left, so there is no other.";
   const needed = () => (drawsOn(item.id) ? " What you are writing needs its files, so post that first." : "");
-  const remove = async () => confirm(`Destroy your ${isFetched ? "record" : "copy"} of this item? ${rest}${needed()}`) && call("remove", item.id);
+  const remove = async () => (isFetched
+    ? confirm(`Destroy your record of this item, with its certificate? ${rest}`) && call("remove", item.id)
+    : confirm(`Destroy your copy of this item? ${rest}${sent ? " Your record stays." : ""}${needed()}`) && call("remove-copy", { id: item.id, has_left: item.has_left }));
   const offer = item.state.is === "waiting" && !item.anyway && item.would_waive;
   const sendAnyway = async () => offer && confirm(`Send this one item without proof for ${waived(offer, names)}? ${WAIVING}`) && call("anyway", item.id);
   return el("li", {},
@@ -95,6 +102,7 @@ function drawItem({ item, isFetched, isLeaving, reason, sent }) {
     item.opening && el("p", { className: "text" }, item.opening),
     el("p", { className: "quiet" }, [when(item.posted_ms), short(item.id), files, inWords(item.policy)].filter(Boolean).join(" · ")),
     inFull(item.policy),
+    silence && el("p", { className: "notice warn unanswered" }, sentence(silence)),
     ...more,
     item.state.is !== "stored" && item.anyway && el("p", { className: "notice warn waived" }, "You chose to send it anyway. ",
       item.waived ? `Waived so far: ${waived(item.waived, names)}.` : "Nothing is waived yet."),
@@ -184,7 +192,7 @@ function drawReply({ reply: { id, item, editor, story, written_ms, message, file
 /** @param {Asking} asking */
 function showAsking({ is_under_way, has_stopped, passed_over, answered_ms, unproved_round_trips, trouble, waived: given, would_waive }) {
   const offer = byId("ask-offer", HTMLElement);
-  offer.hidden = !would_waive || is_under_way;
+  offer.hidden = !would_waive;
   if (would_waive) {
     offer.children[0].textContent = `Replies cannot come with proof for ${waived(would_waive, names)}.`;
     const askAnyway = async () => confirm(`Check once without proof for ${waived(would_waive, names)}? ${WAIVING}`) && settled().then(() => call("ask-anyway", null));

@@ -22,7 +22,7 @@ import { el } from "../../web/page/web.js";
  * @typedef {{is_under_way: boolean, has_stopped: boolean, passed_over: string[], waived: Waiver | null, would_waive: Waiver | null,
  *            answered_ms: number | null, unproved_round_trips: number, trouble: string | null}} Asking
  * @typedef {{stage: "new" | "locked" | "open", home: Stored | null, connecting: string[], sending: Sending[], stall: string | null, fetched: Posted[],
- *            sealed_bytes: number, asking: Asking, is_stranded: boolean, problem: string | null}} View
+ *            unanswered: Record<string, string>, waived_for_items: Waiver | null, sealed_bytes: number, asking: Asking, is_stranded: boolean, problem: string | null}} View
  */
 
 /** @param {unknown} cause An error, or the program's words for one. */
@@ -44,7 +44,7 @@ export async function attempt(part, work) {
   controls.forEach((control) => control.toggleAttribute("disabled", true));
   await work().catch((cause) => alert?.replaceChildren(sentence(cause)));
   controls.forEach((control) => control.toggleAttribute("disabled", false));
-  if (focused instanceof HTMLElement && document.activeElement === document.body) focused.focus();
+  if (focused instanceof HTMLElement && document.activeElement === document.body) focused.focus({ preventScroll: true });
 }
 
 /**

@@ -214,9 +214,10 @@ impl Office {
         let host = UnderPolicy(self, Avoided::for_replies(reporter));
         self.look();
         let anyway = self.ask_anyway.lock().take().is_some_and(|policy| policy == host.1);
+        self.show(|view| _ = view.asking.would_waive.take_if(|_| anyway));
         let (trouble, unproved) = match Mailbox::of(reporter).collect(Settings::default(), None, anyway, &host).await {
             Ok(mut collected) => {
-                self.tell_waived(&collected.waived);
+                host.tell_waived(&collected.waived);
                 self.show(|view| {
                     view.asking.would_waive = collected.would_waive().if_any().filter(|_| !anyway).cloned()
                 });
@@ -245,6 +246,10 @@ impl Office {
             asking.trouble = trouble.filter(|_| !is_outdated).map(|why| format!("{why:#}"));
         });
     }
+}
+
+fn add(all: &mut Option<Waiver>, waived: &Waiver) {
+    *all = all.take().unwrap_or_default().and(waived).if_any().cloned();
 }
 
 /// Shows that a route is being sought for an item, until it is dropped.
@@ -290,7 +295,7 @@ impl Host for UnderPolicy<'_> {
     }
 
     fn tell_waived(&self, waived: &Waiver) {
-        self.0.tell_waived(waived);
+        self.0.show(|view| add(&mut view.asking.waived, waived));
     }
 }
 
@@ -315,8 +320,14 @@ impl Host for Office {
     }
 
     fn tell_waived(&self, waived: &Waiver) {
-        self.show(|View { asking, .. }| {
-            asking.waived = asking.waived.take().unwrap_or_default().and(waived).if_any().cloned();
+        self.show(|view| add(&mut view.waived_for_items, waived));
+    }
+
+    fn tell_asked(&self, items: &[Item], failure: Option<&anyhow::Error>) {
+        self.show(|view| {
+            view.unanswered.retain(|id, _| items.iter().all(|item| item.id != *id));
+            view.unanswered
+                .extend(failure.iter().flat_map(|why| items.iter().map(move |it| (it.id, format!("{why:#}")))));
         });
     }
 

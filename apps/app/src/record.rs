@@ -2,9 +2,8 @@
 
 use alibi_client::Reporter;
 use alibi_newsroom::disownings;
-use alibi_newsroom::mail::{Item, Record, Recorded, Slip};
+use alibi_newsroom::mail::{Item, Listing, Record, Recorded, Slip};
 use alibi_protocol::mail::ItemId;
-use alibi_records::Disowned;
 use alibi_records::item::Listed;
 use anyhow::Context;
 use serde::Serialize;
@@ -44,17 +43,20 @@ impl Shown {
         self,
         reporter: &Reporter,
         rows: usize,
-        disowned: Option<&Disowned>,
+        outbox: &Listing,
     ) -> anyhow::Result<(Self, Vec<(ItemId, String)>)> {
         let (record, mut newest, mut unreadable) = (Record::of(reporter), Vec::new(), Vec::new());
         let slips = record.slips()?;
-        for slip in slips.iter().take(rows) {
+        // The page shows every item of her outbox, however old.
+        let is_kept = |slip: &Slip| outbox.kept.iter().chain(&outbox.items).any(|item| item.id == slip.id);
+        let shown = Vec::from_iter(slips.iter().enumerate().filter(|(row, slip)| *row < rows || is_kept(slip)));
+        for &(_, slip) in &shown {
             let known = self.newest.iter().find(|sent| sent.read.0 == *slip);
             let known = known.map(|sent| Ok((sent.read.1.clone(), sent.item.opening.clone(), sent.has_certificate)));
             let summary = |it: Recorded| (it.item.clone(), shortened(it.message.clone()), it.certificate().is_some());
             match known.unwrap_or_else(|| record.open(slip).map(summary)) {
                 Ok((item, opening, has_certificate)) => newest.push(Sent {
-                    item: Posted::of(&item, opening, disowned),
+                    item: Posted::of(&item, opening, outbox.disowned.as_ref()),
                     has_certificate,
                     may_get_one: slip.is_open(),
                     read: (slip.clone(), item),
@@ -64,7 +66,7 @@ impl Shown {
                 Err(_) => {}
             }
         }
-        let items = newest.len() + slips.len().saturating_sub(rows);
+        let items = newest.len() + slips.len() - shown.len();
         Ok((Self { is_kept: record.is_kept(), items, newest }, unreadable))
     }
 }

@@ -64,6 +64,7 @@ pub fn all(door: Arc<Door>) -> Router {
         .route("/older", post(async |door: State| Answer::Ok(door.office().map(|office| office.show_older())?)))
         .route("/record", post(keep_record))
         .route("/remove", post(remove))
+        .route("/remove-copy", post(remove_copy))
         .route("/resume", post(resume))
         .route("/anyway", post(send_anyway))
         .route("/ask-anyway", post(async |door: State| Answer::Ok(door.office()?.ask_anyway()?)))
@@ -189,6 +190,17 @@ async fn remove(door: State, Json(id): Json<ItemId>) -> Answer<()> {
     office.change_outbox(move |outbox| outbox.remove(&id.to_string()).map(drop)).await?;
     office.show(|view| view.fetched.retain(|item| item.id != id));
     Ok(())
+}
+
+/// An item, as the page showed it when she was asked.
+#[derive(Deserialize)]
+struct Seen {
+    id: ItemId,
+    has_left: bool,
+}
+
+async fn remove_copy(door: State, Json(Seen { id, has_left }): Json<Seen>) -> Answer<()> {
+    Ok(door.office()?.change_outbox(move |outbox| outbox.remove_copy(id, has_left).map(drop)).await?)
 }
 
 async fn open_sent(door: State, Path(id): Path<ItemId>) -> Answer<Json<record::Opened>> {

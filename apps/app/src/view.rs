@@ -23,6 +23,10 @@ pub struct View {
     pub connecting: Vec<ItemId>,
     /// Why the outbox's last round broke off.
     pub stall: Option<String>,
+    /// Why the bureau of a stored item has not said whether it still has it.
+    pub unanswered: BTreeMap<ItemId, String>,
+    /// What asking after her items has waived, by her consent for them, since the app started.
+    pub waived_for_items: Option<Waiver>,
     /// The items that are leaving.
     pub sending: Vec<Sending>,
     /// Those that an editor has fetched since the app started. She may keep no record of them.
@@ -110,7 +114,7 @@ pub struct Asking {
     /// At her `--stop-after`, so the app asks no more by itself.
     pub has_stopped: bool,
     pub passed_over: Vec<String>,
-    /// All that any asking has waived since the app started.
+    /// All that her asking for replies has waived since the app started.
     pub waived: Option<Waiver>,
     /// What asking anyway would waive, if a bureau could not be asked for want of that.
     pub would_waive: Option<Waiver>,
@@ -164,7 +168,7 @@ impl Stored {
         let (items, record, mut replies) = last.map(|last| (last.items, last.record, last.replies)).unwrap_or_default();
         let mut openings = BTreeMap::from_iter(items.into_iter().map(|item| (item.id, item.opening)));
         let listing = outbox.list()?;
-        let (record, mut unreadable) = record.renewed(reporter, record_rows, listing.disowned.as_ref())?;
+        let (record, mut unreadable) = record.renewed(reporter, record_rows, &listing)?;
         unreadable.extend(listing.damaged.iter().map(|why| (why.id, why.to_string())));
         let mut damaged = Vec::from_iter(reporter.damage());
         if BTreeSet::from_iter(mailbox.ids()?) != replies.iter().map(|reply| reply.id).collect() {

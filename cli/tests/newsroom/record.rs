@@ -95,7 +95,7 @@ fn her_page_keeps_what_she_sent_sealed_with_a_certificate_that_verifies_until_sh
 }
 
 #[test]
-fn an_item_that_goes_again_loses_the_certificate_that_did_not_count_that_attempt() {
+fn an_item_that_goes_again_keeps_its_certificate_until_one_counts_that_attempt() {
     let mut room = Newsroom::start();
     let item = deliver(&room, "--message news");
     let attempts = |room: &Newsroom| {
@@ -108,7 +108,8 @@ fn an_item_that_goes_again_loses_the_certificate_that_did_not_count_that_attempt
     room.network.kill("inbox");
     fs::remove_dir_all(room.path("site")).unwrap();
     room.start_inbox();
-    assert_eq!((room.tend_outbox(), record(&room)), (vec![item.clone()], json!([])));
+    assert_eq!(room.tend_outbox(), [&*item]);
+    assert_eq!(record(&room)[0]["has_certificate"], true);
     room.fetch_all("edna");
     room.tend_outbox();
     assert!(attempts(&room) > before);

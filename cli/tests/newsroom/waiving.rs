@@ -18,7 +18,7 @@ use super::pages::Page;
 use super::{Newsroom, STORY, ids, noise};
 
 /// An anchor's disc there ends 2 km short of Belgium's region, which is less than a proof allows for her travel.
-const BESIDE_BELGIUM: &str = "50.0,2.9";
+pub const BESIDE_BELGIUM: &str = "50.0,2.9";
 
 struct Disk;
 
@@ -288,7 +288,8 @@ fn her_page_takes_consent_for_one_item_at_a_time_and_neither_page_calls_it_prove
 
     tab.click("#ask");
     tab.shows("#ask-offer", "Belgium");
-    assert_eq!(tab.text("#replies, #no-replies"), "No replies yet. Only you can open a reply to your item.");
+    assert_eq!(tab.eval("replies.textContent === '' && document.getElementById('no-replies').hidden"), true);
+    assert_eq!(tab.eval("document.getElementById('asked-anyway').textContent"), "");
     eventually("the reply comes", || {
         tab.click("#ask-anyway");
         tab.until("!document.getElementById('ask-offer').hidden || replies.textContent !== ''");

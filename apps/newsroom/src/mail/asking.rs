@@ -36,11 +36,6 @@ const HANG_UP_PATIENCE: Duration = Duration::from_secs(1);
 #[error("the asking has stopped at your --stop-after")]
 pub struct Spent;
 
-/// Whether the session has had all the Unproved round trips that she allows it.
-pub fn is_spent(line: &Line, stop_after: Option<u32>) -> bool {
-    stop_after.is_some_and(|most| line.tally().borrow().unproved.trips >= most.into())
-}
-
 /// Does some work in a session that names no story. It fails as [`Spent`] if it is, whatever became of the work.
 pub async fn in_session<T, F: Future<Output = anyhow::Result<T>>>(
     reporter: &Reporter,
@@ -48,18 +43,18 @@ pub async fn in_session<T, F: Future<Output = anyhow::Result<T>>>(
     host: &impl Host,
     work: impl FnOnce(Line) -> F,
 ) -> anyhow::Result<T> {
-    let (stop_after, profile) = (profile.stop_after, Profile { story: None, item: None, ..profile });
+    let profile = Profile { story: None, item: None, ..profile };
     let line = unless_stopped(host, host.connect(reporter, profile)).await?;
     let done = unless_stopped(host, work(line.clone())).await;
-    hang_up(&line, stop_after, host).await.and(done)
+    hang_up(&line, host).await.and(done)
 }
 
 /// Ends a session that has only asked, and fails only as [`Spent`].
-pub async fn hang_up(line: &Line, stop_after: Option<u32>, host: &impl Host) -> anyhow::Result<()> {
+pub async fn hang_up(line: &Line, host: &impl Host) -> anyhow::Result<()> {
     line.client().hush();
     line.close(CLOSE_PATIENCE).await.1.ok();
     line.client().waived().if_any().into_iter().for_each(|waived| host.tell_waived(waived));
-    anyhow::ensure!(!is_spent(line, stop_after), Spent);
+    anyhow::ensure!(!line.is_spent(), Spent);
     Ok(())
 }
 

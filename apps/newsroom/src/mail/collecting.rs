@@ -21,7 +21,8 @@ use anyhow::{Context, anyhow};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
-use super::asking::{CLOSE_PATIENCE, Counter, READ_PATIENCE, Spent, has_no_inbox, is_spent};
+use super::asking::{CLOSE_PATIENCE, Counter, READ_PATIENCE, Spent, has_no_inbox};
+use super::counting::Counting;
 use super::entry::TURN_POLL;
 use super::mailbox::open;
 use super::proved::Unbrought;
@@ -103,6 +104,8 @@ impl Mailbox<'_> {
         let has_chosen = chosen.bureau.is_some();
         let chosen = if chosen.policy.is_some() { chosen } else { chosen.over(&self.settings()?) };
         let profile = Profile { anyway: anyway.into(), ..self.reporter.profile(chosen, story)? };
+        let host = &Counting::new(host);
+        host.allowance().limit_to(profile.stop_after);
         let (mut expected, asks_all) = (self.posted_to(), !has_chosen || profile.bureaus == Bureaus::Any);
         if let Bureaus::Named(names) = &profile.bureaus
             && (has_chosen || expected.is_empty())
@@ -241,7 +244,7 @@ impl Mailbox<'_> {
         host: &impl Host,
     ) -> anyhow::Result<()> {
         let never_twice = profile.policy.never_twice;
-        let (name, stop_after) = (profile.bureaus.to_string(), profile.stop_after);
+        let name = profile.bureaus.to_string();
         let has_left = |name: &String| collected.has_left(name);
         let is_expected = collected.expected.contains(&name) || collected.expected.iter().all(has_left);
         let anyway = if is_expected { profile.anyway } else { Consent::None };
@@ -249,16 +252,16 @@ impl Mailbox<'_> {
         let terms = Profile { anyway, ..profile.clone() };
         let outcome = self.fetch_all(&line, profile, errand, collected, host).await;
         if outcome.is_ok() && is_expected {
-            let certify = async { Record::of(self.reporter).certify(&line, &terms).await };
+            let certify = async { Record::of(self.reporter).certify(&line, &terms, |item| item.anyway).await };
             unless_stopped(host, certify).await.ok();
         }
         line.client().hush();
         // She may end the program while it waits for the log.
-        if is_spent(&line, stop_after) {
+        if line.is_spent() {
             self.note_stop().ok();
         }
         let (tally, closed) = line.close(CLOSE_PATIENCE).await;
-        collected.has_stopped |= is_spent(&line, stop_after);
+        collected.has_stopped |= line.is_spent();
         collected.waived = collected.waived.and(&line.client().waived());
         if !collected.expected.contains(&name) && !collected.expected.is_empty() {
             collected.idle_tallies.push(tally);
@@ -300,7 +303,7 @@ impl Mailbox<'_> {
             }
             // The download waits for these, so that it makes none of their round trips late.
             for other in Vec::from_iter(collected.answered.extract_if(.., |other| *other != name)) {
-                anyhow::ensure!(!is_spent(line, profile.stop_after), Spent);
+                anyhow::ensure!(!line.is_spent(), Spent);
                 let profile = Profile { bureaus: Bureaus::one(&other), ..profile.clone() };
                 if let Err(why) = Box::pin(self.keep_collecting(profile, Errand::FetchShort, collected, host)).await {
                     anyhow::ensure!(!why.is::<Interrupted>(), Interrupted);

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant, SystemTime};
 use alibi_base::system::{self, AtOffset, Hold};
 use alibi_base::{BadInput, PublicKey};
 use alibi_parcel::{
-    Contents, Cover, CoverKey, Draft, Heading, ItemHeading, Packable, Parcel, Unopened, discard, lock_in, pack,
+    Contents, Cover, CoverKey, Draft, Heading, ItemHeading, Packable, Parcel, Unopened, discard, ids_in, lock_in, pack,
     syncing_behind,
 };
 use alibi_proof::{Policy, Waiver};
@@ -331,8 +331,7 @@ impl Entry {
 
     /// As [`seize`].
     pub fn seize(outbox: &Path, id: ItemId) -> anyhow::Result<Option<Self>> {
-        let folder = outbox.join(id.to_string());
-        seize(&folder)?.map(|lock| Self::under(lock, folder)).transpose()
+        seize(outbox, id)?.map(|(id, lock)| Self::under(lock, outbox.join(id.to_string()))).transpose()
     }
 
     fn under(lock: Hold, folder: PathBuf) -> anyhow::Result<Self> {
@@ -457,8 +456,7 @@ impl Entry {
 
     /// Whether an editor may have it under its present tag, as far as this home knows. Releases up to 0.8.0 left no mark.
     pub fn may_have_arrived(&self) -> bool {
-        let is_unmarked = self.item.origin.is_none() && self.item.has_left();
-        is_unmarked || self.folder.join(ARRIVED).try_exists().unwrap_or(true)
+        may_have_arrived(&self.item, &self.folder)
     }
 
     /// Ends once that is on disk.
@@ -533,8 +531,35 @@ impl Entry {
 }
 
 /// The mark in the folder of an item that once had this id.
-pub fn former_id_mark(id: ItemId) -> String {
+fn former_id_mark(id: ItemId) -> String {
     format!("was-{id}")
+}
+
+/// The present id of an item that once had this one.
+pub fn renamed(outbox: &Path, former: ItemId) -> io::Result<Option<ItemId>> {
+    loop {
+        let ids = ids_in(outbox, "")?;
+        for id in ids.iter().copied().filter(|id| *id != former) {
+            if outbox.join(id.to_string()).join(former_id_mark(former)).try_exists()? {
+                return Ok(Some(id));
+            }
+        }
+        // It may have been renamed again while she looked.
+        if ids_in(outbox, "")?.iter().all(|id| ids.contains(id)) {
+            return Ok(None);
+        }
+    }
+}
+
+/// The ids that the item in this folder has had.
+pub fn former_ids(folder: &Path) -> io::Result<Vec<ItemId>> {
+    let entries = super::unless_gone(folder.read_dir().and_then(Iterator::collect::<io::Result<Vec<_>>>))?;
+    Ok(Vec::from_iter(entries.iter().filter_map(|it| it.file_name().to_str()?.strip_prefix("was-")?.parse().ok())))
+}
+
+pub fn may_have_arrived(item: &Item, folder: &Path) -> bool {
+    let is_unmarked = item.origin.is_none() && item.has_left();
+    is_unmarked || folder.join(ARRIVED).try_exists().unwrap_or(true)
 }
 
 pub fn contents(folder: &Path, reporter: &Reporter) -> anyhow::Result<Contents> {
@@ -563,8 +588,20 @@ fn read_sealed<T>(path: &Path, read: impl FnOnce(File) -> Result<T, Unopened>) -
     }
 }
 
-/// Has whoever is sending the item let go, and blocks until then. `None` if the folder is gone.
-pub fn seize(folder: &Path) -> anyhow::Result<Option<Hold>> {
+/// Has whoever is sending the item let go, and blocks until then. Returns its id, which that sender may have changed. `None`
+/// if it has left the outbox.
+pub fn seize(outbox: &Path, mut id: ItemId) -> anyhow::Result<Option<(ItemId, Hold)>> {
+    loop {
+        if let Some(lock) = seize_folder(&outbox.join(id.to_string()))? {
+            return Ok(Some((id, lock)));
+        }
+        let Some(renamed) = renamed(outbox, id)? else { return Ok(None) };
+        id = renamed;
+    }
+}
+
+/// `None` if it is gone.
+fn seize_folder(folder: &Path) -> anyhow::Result<Option<Hold>> {
     let (until, mut asking) = (Instant::now() + LET_GO_PATIENCE, None);
     while folder.try_exists()? {
         if let Some(lock) = lock(folder)? {

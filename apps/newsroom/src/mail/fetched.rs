@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::asking::{Spent, attempts};
+use super::counting::Counting;
 use super::{Host, Item, Mailbox, roster, unless_gone};
 use crate::disownings;
 use crate::transfer::Line;
@@ -106,7 +107,7 @@ impl<'a> Fetched<'a> {
     /// Asks her usual bureau for the operator's disownings. That names no item, so only her usual policy binds it.
     /// Her consent for an item ended when that left the outbox, so this waives nothing.
     pub async fn judge(&self, host: &impl Host) -> anyhow::Result<()> {
-        let notes = self.notes()?;
+        let (notes, host) = (self.notes()?, &Counting::new(host));
         if notes.is_empty() {
             return Ok(());
         }

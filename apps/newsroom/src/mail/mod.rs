@@ -2,6 +2,7 @@
 
 mod asking;
 mod collecting;
+mod counting;
 mod entry;
 mod fetched;
 mod keeping;
@@ -9,6 +10,7 @@ mod mailbox;
 mod outbox;
 mod proved;
 mod record;
+mod removing;
 mod room;
 mod roster;
 mod round;
@@ -35,18 +37,24 @@ pub use keeping::Keeping;
 pub use mailbox::{Mailbox, Reply};
 pub use outbox::{Listing, Outbox};
 pub use record::{Record, Recorded, Slip};
+pub use removing::{Reach, Removed};
 pub use roster::ask as ask_for_roster;
 pub use sending::{Sent, Stuck};
 pub use state::{Shown, State};
 
-use crate::transfer::Line;
 use crate::transfer::upload::Progress;
+use crate::transfer::{Allowance, Line};
 use alibi_client::{Profile, Reporter};
 
 /// The program on whose behalf they work: a command, or a page.
 pub trait Host {
     /// Starts a session, and fails unless payload can leave.
     fn connect(&self, reporter: &Reporter, profile: Profile) -> impl Future<Output = anyhow::Result<Line>>;
+
+    /// The count against her `--stop-after`. A command that makes several calls gives each the same.
+    fn allowance(&self) -> Allowance {
+        Allowance::default()
+    }
 
     /// Ends, as often as it is called, once she wants to stop. Dropping their work instead would leave a session with no count.
     fn stopped(&self) -> impl Future<Output = ()>;
@@ -61,6 +69,9 @@ pub trait Host {
 
     /// A session that only asked has waived this, by her consent for an item or for her replies.
     fn tell_waived(&self, _: &Waiver) {}
+
+    /// Their bureau has said whether it still has these stored items, or could not be asked.
+    fn tell_asked(&self, _: &[Item], _failure: Option<&anyhow::Error>) {}
 }
 
 pub enum News<'a> {

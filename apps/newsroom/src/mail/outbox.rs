@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use alibi_base::BadInput;
-use alibi_parcel::{Packable, Parcel, discard, ids_in};
+use alibi_parcel::{Packable, Parcel, ids_in};
 use alibi_protocol::mail::{Held, ItemId, MOST_SOUGHT, Search};
 use alibi_records::Disowned;
 use alibi_records::verdict::Testimony;
@@ -14,7 +14,8 @@ use anyhow::Context;
 use foldhash::HashMap;
 use tokio::task::spawn_blocking;
 
-use super::asking::{Counter, Spent, Unjudged, attempts, has_no_inbox, in_session, is_spent, masthead};
+use super::asking::{Counter, Spent, Unjudged, attempts, has_no_inbox, in_session, masthead};
+use super::counting::Counting;
 use super::entry::{self, Entry, TURN_POLL, UNASKED};
 use super::keeping::{Opens, Stored};
 use super::round::Round;
@@ -33,7 +34,7 @@ pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(30);
 const LONGEST_IDLE_WAIT: Duration = Duration::from_secs(600);
 
 pub struct Outbox<'a> {
-    reporter: &'a Reporter,
+    pub(super) reporter: &'a Reporter,
     pub(super) folder: PathBuf,
     pub(super) takes_turns: bool,
     /// The items that were posted through this very value.
@@ -143,26 +144,9 @@ impl<'a> Outbox<'a> {
         Ok(self.entries()?.all().any(|item| item.is_unasked))
     }
 
-    /// Destroys her copy of the item whose id starts so, or her note and her record of it if an editor has it. A bureau keeps what it has.
-    ///
-    /// This and the next two block until any program that is sending the item has let go of it.
-    pub fn remove(&self, typed: &str) -> anyhow::Result<ItemId> {
-        let (fetched, record) = (Fetched::of(self.reporter), Record::of(self.reporter));
-        let recorded = record.slips()?.iter().map(|slip| slip.id).collect();
-        let id = ItemId::pick(
-            typed,
-            BTreeSet::from_iter([self.ids()?, fetched.ids()?, recorded].concat()),
-            "in the outbox",
-        )?;
-        let folder = self.folder.join(id.to_string());
-        if let Some(_lock) = entry::seize(&folder)? {
-            discard(&folder)?;
-        }
-        record.forget(id)?;
-        fetched.forget(id).map(|()| id)
-    }
-
     /// Lets the items go on that stopped at her `--stop-after`, and the asking after those that are stored.
+    ///
+    /// Whatever changes an item blocks until any program that is sending it has let go.
     pub fn resume(&self) -> anyhow::Result<()> {
         self.ids()?.into_iter().try_for_each(|id| self.resume_one(id))
     }
@@ -187,7 +171,7 @@ impl<'a> Outbox<'a> {
 
     /// Refuses a name that is no bureau's. It asks the network only about one that she has not heard of.
     pub async fn check_names(&self, bureaus: &Bureaus, host: &impl Host) -> anyhow::Result<()> {
-        let mut known = self.reporter.known_bureaus()?;
+        let (mut known, host) = (self.reporter.known_bureaus()?, &Counting::new(host));
         if !bureaus.are_among(&known)
             && let Some(latest) = self.entries()?.all().last()
         {
@@ -212,7 +196,7 @@ impl<'a> Outbox<'a> {
 
     /// Keeps trying until the item is stored, or is [`Stuck`]. `None` if another command has removed it.
     pub async fn deliver(&self, mut id: ItemId, host: &impl Host) -> anyhow::Result<Option<Facts>> {
-        let mut wait = FIRST_WAIT;
+        let (mut wait, host) = (FIRST_WAIT, &Counting::new(host));
         while let Some(mut entry) = self.follow(&mut id, host).await? {
             if entry.item().state == State::Stopped {
                 return Err(Stuck::Stopped.into());
@@ -247,6 +231,7 @@ impl<'a> Outbox<'a> {
     /// Asks after the items that are stored, and sends those that wait, in one [`Round`]. Returns whether nothing was
     /// delayed, but for items that are [`Stuck`].
     pub async fn tend(&self, but_for: Option<ItemId>, host: &impl Host) -> anyhow::Result<bool> {
+        let host = &Counting::new(host);
         Round::new(self, host).run(self.ask_after_all(but_for, host)).await
     }
 
@@ -263,9 +248,12 @@ impl<'a> Outbox<'a> {
         }
         for (bureau, mut items) in groups {
             items.retain(|item| !self.folder.join(item.id.to_string()).join(UNASKED).exists());
-            if !items.is_empty()
-                && let Err(why) = self.ask_after(&bureau, &items, host).await
-            {
+            if items.is_empty() {
+                continue;
+            }
+            let asked = self.ask_after(&bureau, &items, host).await;
+            asked.iter().for_each(|()| host.tell_asked(&items, None));
+            if let Err(why) = asked {
                 if why.is::<Spent>() {
                     self.stop_asking()?;
                 }
@@ -274,6 +262,7 @@ impl<'a> Outbox<'a> {
                 if why.is::<Interrupted>() {
                     return Err(why);
                 }
+                host.tell_asked(&items, Some(&why));
                 host.tell(unfetched.unwrap_or(&items[0]), News::Delayed(&why));
                 is_well = false;
             }
@@ -283,13 +272,18 @@ impl<'a> Outbox<'a> {
 
     /// Tends it until editors have all but the items that have stopped, and with `until_released`, until her copies have gone too.
     pub async fn watch(&self, until_released: bool, host: &impl Host) -> anyhow::Result<()> {
-        let (mut wait, mut before) = (FIRST_WAIT, Vec::new());
+        let (mut wait, mut before, host) = (FIRST_WAIT, Vec::new(), &Counting::new(host));
         loop {
             let known = self.ids()?;
             let (is_well, Listing { mut items, kept, .. }) = (self.tend(None, host).await?, self.entries()?);
             items.extend(kept.into_iter().filter(|item| until_released && item.keeping() != Some(Keeping::Removed)));
-            if items.iter().all(|item| item.state == State::Stopped || item.is_unasked) {
+            let has_stopped = |item: &Item| item.state == State::Stopped || item.is_unasked;
+            if items.iter().all(has_stopped) {
                 return Ok(());
+            }
+            // Those that she resumes, or posts from now on, have their whole count.
+            if items.iter().filter(|item| item.terms.stop_after.is_some()).all(has_stopped) {
+                host.allowance().begin_again();
             }
             let longest = if is_well { LONGEST_IDLE_WAIT } else { LONGEST_WAIT };
             wait = if known == before { longest.min(2 * wait) } else { FIRST_WAIT };
@@ -316,14 +310,13 @@ impl<'a> Outbox<'a> {
 
     /// Waits for an item, to which another program may give a new id meanwhile. `None` if it has left the outbox.
     async fn follow(&self, id: &mut ItemId, host: &impl Host) -> anyhow::Result<Option<Entry>> {
-        let (former, mark) = (*id, entry::former_id_mark(*id));
+        let former = *id;
         loop {
             if let Some(entry) = self.take(*id, host).await? {
                 (*id != former).then(|| host.tell(entry.item(), News::Renamed(former)));
                 return Ok(Some(entry));
             }
-            let was_it = |other: &ItemId| other != id && self.folder.join(other.to_string()).join(&mark).exists();
-            let Some(renamed) = self.ids()?.into_iter().find(was_it) else { return Ok(None) };
+            let Some(renamed) = entry::renamed(&self.folder, *id)? else { return Ok(None) };
             *id = renamed;
         }
     }
@@ -394,16 +387,17 @@ impl<'a> Outbox<'a> {
         items: &[Item],
         host: &impl Host,
     ) -> anyhow::Result<Standing> {
-        let (stop_after, terms) = (profile.stop_after, profile.clone());
+        let terms = profile.clone();
         let ask = |line: Line| async move {
             let (standing, record) = (self.standing(&line, items).await, Record::of(self.reporter));
             if let Ok(Standing { fetched, .. }) = &standing {
-                let mut fetched = items.iter().filter(|item| fetched.contains(&item.id));
+                // She may have destroyed the record of one that an editor was known to have.
+                let mut fetched = items.iter().filter(|item| fetched.contains(&item.id) && item.keeping().is_none());
                 fetched.try_for_each(|item| record.note(item, &self.folder.join(item.id.to_string())))?;
-                record.certify(&line, &terms).await.ok();
+                record.certify(&line, &terms, |it| items.iter().any(|item| item.id == it.id)).await.ok();
             }
             // She may end the program while it waits for the log.
-            if is_spent(&line, stop_after) {
+            if line.is_spent() {
                 self.stop_asking()?;
             }
             standing

@@ -14,6 +14,7 @@ use alibi_client::{Consent, Profile, Reporter};
 use alibi_parcel::{Draft, MESSAGE, discard, make_folder};
 use alibi_protocol::mail::ItemId;
 use alibi_protocol::service::{Reply, Request};
+use alibi_records::verdict::Testimony;
 use alibi_records::word::{SignedWord, Word};
 use alibi_stream::Carrier;
 use alibi_verify::{Certificate, Listing};
@@ -22,7 +23,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::{Item, Stuck, entry, set_mark, unless_gone};
+use super::{Item, State, Stuck, entry, set_mark, unless_gone};
 use crate::transfer::Line;
 
 const FOLDER: &str = "sent";
@@ -60,6 +61,9 @@ pub struct Recorded {
     pub message: String,
     listing: Listing,
     word: Option<SignedWord>,
+    /// Those that it has replaced, and that show something which it does not.
+    #[serde(default)]
+    outdated: Vec<SignedWord>,
     asked_ms: u64,
 }
 
@@ -97,6 +101,10 @@ impl Recorded {
             }
             files::write_durably(&folder.join(MESSAGE), self.message.as_bytes())?;
             files::write_durably(&folder.join(Listing::FILE), &serde_json::to_vec_pretty(&self.listing)?)?;
+            for (number, word) in (1..).zip(&self.outdated) {
+                let json = Certificate::new(self.listing.clone(), word.clone()).to_json();
+                files::write_durably(&folder.join(format!("outdated-certificate-{number}.json")), json.as_bytes())?;
+            }
             let certificate = self.certificate().map(|it| it.to_json());
             certificate.map_or(Ok(()), |json| files::write_durably(&folder.join(Certificate::FILE), json.as_bytes()))
         };
@@ -159,7 +167,17 @@ impl<'a> Record<'a> {
             contents => contents?,
         };
         let listing = Listing { statement: item.statement(contents.statement, self.reporter), files: contents.listed };
-        self.write(&Recorded { item: item.clone(), message: contents.message, listing, word: None, asked_ms: 0 }, true)
+        self.write(
+            &Recorded {
+                item: item.clone(),
+                message: contents.message,
+                listing,
+                word: None,
+                outdated: Vec::new(),
+                asked_ms: 0,
+            },
+            true,
+        )
     }
 
     pub(super) fn forget(&self, id: ItemId) -> anyhow::Result<()> {
@@ -169,19 +187,40 @@ impl<'a> Record<'a> {
         Ok(paths.try_for_each(|path| unless_gone(fs::remove_file(path)))?)
     }
 
-    /// Call it before an item goes again, since its certificate would not count that attempt.
-    pub(super) fn outdate(&self, item: &Item) -> anyhow::Result<()> {
-        if self.has(item) { self.forget(item.id) } else { Ok(()) }
+    /// Call it as an item goes again, and once it is stored. Its certificate stays, and the log is asked for one that counts
+    /// this attempt too.
+    pub(super) fn reopen(&self, item: &Item) -> anyhow::Result<()> {
+        let Some(_alone) = self.has(item).then(|| self.turn()).transpose()? else { return Ok(()) };
+        let Some(slip) = self.slips()?.into_iter().find(|slip| slip.id == item.id) else { return Ok(()) };
+        let mut recorded = match self.open(&slip) {
+            // `alibi sent` names one that is damaged. That must not keep the item from its editors.
+            Err(why) if !why.is::<io::Error>() => return Ok(()),
+            opened => opened?,
+        };
+        match &item.state {
+            State::Stored { testimony, .. } => recorded.item.hear(testimony.clone()),
+            // Under never-twice this attempt can spoil the verdict.
+            _ if item.policy().is_some_and(|it| it.never_twice) => recorded.item.hear(Testimony::awaited()),
+            _ => {}
+        }
+        self.write(&Recorded { asked_ms: 0, ..recorded }, true)?;
+        Ok(unless_gone(fs::remove_file(self.path(slip.posted_ms, slip.id, false)))?)
     }
 
-    /// Asks the log for the certificates that are due, of the items whose own terms allow this session.
+    /// Asks the log for the certificates that are due, of the items whose own terms allow this session. If that may
+    /// waive, it asks only about the items that her consent `covers`.
     ///
     /// No other work need fail if this does, since a later session asks again.
-    pub(super) async fn certify(&self, line: &Line, profile: &Profile) -> anyhow::Result<()> {
+    pub(super) async fn certify(
+        &self,
+        line: &Line,
+        profile: &Profile,
+        covers: impl Fn(&Item) -> bool,
+    ) -> anyhow::Result<()> {
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let is_due = |Recorded { item, asked_ms, .. }: &Recorded| {
             item.policy().is_some_and(|own| profile.policy.covers(own))
-                && (item.anyway || profile.anyway == Consent::None)
+                && (covers(item) || profile.anyway == Consent::None)
                 && now_ms.abs_diff(*asked_ms) >= LONGEST_WAIT_MS.min(now_ms.abs_diff(item.posted_ms) / 4)
         };
         let open = self.slips()?.into_iter().filter(Slip::is_open);
@@ -203,7 +242,9 @@ impl<'a> Record<'a> {
             && let Some(word) = recorded.check(&signed, self.reporter)
         {
             is_open = !word.is_final();
-            if kept.is_none_or(|kept| !kept.shows_more_than(&word) || word.shows_more_than(&kept)) {
+            let fuller = kept.filter(|kept| kept.shows_more_than(&word));
+            if fuller.as_ref().is_none_or(|kept| word.shows_more_than(kept)) {
+                recorded.outdated.extend(fuller.and(recorded.word.clone()));
                 recorded.take(signed, &word);
             }
         }

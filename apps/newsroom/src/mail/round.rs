@@ -21,8 +21,8 @@ use super::outbox::{FIRST_WAIT, LONGEST_WAIT};
 use super::room::{Load, Place, Room};
 use super::sending::Wanted;
 use super::{Host, Interrupted, Item, News, Outbox, State, Stuck};
-use crate::transfer::Line;
 use crate::transfer::upload::Progress;
+use crate::transfer::{Allowance, Line};
 
 /// How long items wait for the asking after stored ones, which may find more to send.
 const HEAD_START: Duration = Duration::from_secs(2);
@@ -302,6 +302,10 @@ struct Watched<'a, H> {
 impl<H: Host> Host for Watched<'_, H> {
     fn connect(&self, reporter: &Reporter, profile: Profile) -> impl Future<Output = anyhow::Result<Line>> {
         self.host.connect(reporter, profile)
+    }
+
+    fn allowance(&self) -> Allowance {
+        self.host.allowance()
     }
 
     fn stopped(&self) -> impl Future<Output = ()> {

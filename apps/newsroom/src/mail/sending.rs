@@ -15,7 +15,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use self::shunning::Shunned;
-use super::asking::{CLOSE_PATIENCE, Editors, Seen, Spent, hang_up, is_spent, masthead, seen};
+use super::asking::{CLOSE_PATIENCE, Editors, Seen, Spent, hang_up, masthead, seen};
 use super::entry::Entry;
 use super::keeping::Stored;
 use super::{Facts, Host, Interrupted, Mailbox, News, Record, State, roster, unless_stopped};
@@ -45,7 +45,7 @@ pub enum Stuck {
     NoEditor(String),
     #[error("the operator has yet to sign the keys of the story's editors, with `alibi admin sign-editors`")]
     Unsigned,
-    #[error("its session has stopped at your --stop-after, so it goes on only with `alibi outbox --resume`")]
+    #[error("it has stopped at your --stop-after, so it goes on only with `alibi outbox --resume`")]
     Stopped,
     #[error("its copy in your outbox is damaged, so no editor could open it; post it again, and remove this one")]
     Damaged,
@@ -85,14 +85,13 @@ impl<H: Host> Attempt<'_, H> {
     /// If all the bureaus that she chose for it have left the network, it goes to those that she has saved since.
     /// If its policy cannot be proved and she has consented, it gets a tag that waives more, until it can connect.
     pub async fn connect(&mut self) -> anyhow::Result<(Line, Profile)> {
-        Record::of(self.reporter).outdate(self.entry.item())?;
         let connected = loop {
             let connected = match self.connect_as_chosen().await {
                 Err(why) if roster::may_have_left(&why) => self.connect_elsewhere(why).await,
                 connected => connected,
             };
             let step = match (connected, self.entry.item().tag_to_spoil()) {
-                (Ok((line, profile)), Some(former)) => self.spoil(former, &line, profile.stop_after).await,
+                (Ok((line, _)), Some(former)) => self.spoil(former, &line).await,
                 (Ok(connected), None) => break Ok(connected),
                 (Err(why), _) => self.waive_after(why).await,
             };
@@ -109,13 +108,13 @@ impl<H: Host> Attempt<'_, H> {
 
     /// Has the log save this session, which has an earlier tag and the present waiver. If her home is put back to that tag,
     /// it can then neither pass for Proved nor be replaced again.
-    async fn spoil(&mut self, former: ItemTag, line: &Line, stop_after: Option<u32>) -> anyhow::Result<()> {
+    async fn spoil(&mut self, former: ItemTag, line: &Line) -> anyhow::Result<()> {
         // No round trip leaves before its session's opening is saved.
         let asked = unless_stopped(self.host, unless_wanted(self.entry.wanted(), roster::ask(line))).await;
         let noted = asked.and_then(|_| self.entry.change(|item| item.note_spoiled(former)));
         line.client().hush();
         line.close(CLOSE_PATIENCE).await.1.ok();
-        anyhow::ensure!(!is_spent(line, stop_after), Spent);
+        anyhow::ensure!(!line.is_spent(), Spent);
         noted
     }
 
@@ -147,12 +146,12 @@ impl<H: Host> Attempt<'_, H> {
 
     /// Her home may have been put back from a copy that is older than some attempts, or than a later tag.
     async fn ask_the_log(&self, profile: Profile) -> anyhow::Result<Seen> {
-        let (item, stop_after) = (self.entry.item(), profile.stop_after);
+        let item = self.entry.item();
         let line = unless_wanted(self.entry.wanted(), self.host.connect(self.reporter, profile));
         let line = unless_stopped(self.host, line).await?;
         let told = unless_wanted(self.entry.wanted(), seen(&line, item));
         let told = unless_stopped(self.host, told).await;
-        hang_up(&line, stop_after, self.host).await.and(told)
+        hang_up(&line, self.host).await.and(told)
     }
 
     fn make_tag(&mut self, profile: &Profile, more: &Waiver, first_day: Day, has_left: bool) -> anyhow::Result<()> {
@@ -239,7 +238,7 @@ impl<H: Host> Attempt<'_, H> {
 
     /// The entry says "stored" last, so a crash before the log has heard of the delivery leads to another attempt.
     async fn send_once(&mut self, line: Line, profile: Profile) -> anyhow::Result<Result<Sent, Day>> {
-        let (host, stop_after) = (self.host, profile.stop_after);
+        let host = self.host;
         let stored = match self.address(&line, &profile).await {
             Ok(addressed) => unless_wanted(self.entry.wanted(), self.upload(&line, profile, addressed)).await,
             Err(why) => Err(why),
@@ -257,7 +256,7 @@ impl<H: Host> Attempt<'_, H> {
             Err(_) => {}
         }
         line.client().hush();
-        let has_stopped = || stored.is_err() && is_spent(&line, stop_after);
+        let has_stopped = || stored.is_err() && line.is_spent();
         // She may end the program while it waits for the log.
         if has_stopped() {
             self.entry.change(|item| item.state = State::Stopped).ok();
@@ -280,6 +279,7 @@ impl<H: Host> Attempt<'_, H> {
         let is_final = earlier.is_some_and(|it| !it.attempts.awaits_a_bureau()) && (is_closed || has_no_doubt);
         let state = State::Stored { bureau: bureau.clone(), testimony, is_final, keeping: None };
         self.entry.apart(move |entry| entry.change(|item| (item.state, item.stored_as) = (state, stored_as))).await?;
+        Record::of(self.reporter).reopen(self.entry.item())?;
         let sent = Sent { account: upload.settle(&tally, is_closed, earlier), bureau, tally, closed };
         host.tell(self.entry.item(), News::Stored(&sent));
         Ok(Ok(sent))
@@ -288,6 +288,7 @@ impl<H: Host> Attempt<'_, H> {
     /// Every attempt asks who the editors are, and again just before the cover goes, so nothing leaves that a revoked one could open.
     async fn address(&mut self, line: &Line, profile: &Profile) -> anyhow::Result<Addressed> {
         let is_first = self.entry.begin_attempt()? && self.has_made_tag;
+        Record::of(self.reporter).reopen(self.entry.item())?;
         let editors = unless_stopped(self.host, editors(line, self.reporter, &self.entry.item().story));
         let editors = Arc::new(unless_wanted(self.entry.wanted(), editors).await?);
         let bureau = line.client().last_bureau().context("no bureau has answered")?;

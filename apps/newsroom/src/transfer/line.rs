@@ -1,6 +1,6 @@
 //! One client's round trips, kept within its window and counted.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use alibi_client::{Client, Flow, NoReply, Outlook, Refusal, Status, Trip, Unfinished};
@@ -11,7 +11,7 @@ use alibi_stream::Proof;
 use tokio::sync::{Mutex, oneshot, watch};
 use tokio::time::Instant;
 
-use crate::transfer::{Count, Tally};
+use crate::transfer::{Allowance, Count, Tally};
 
 /// A change of the log's leader takes less.
 const LOG_IS_LATE: Duration = Duration::from_secs(5);
@@ -27,6 +27,8 @@ struct State {
     gate: Mutex<()>,
     window: watch::Sender<Window>,
     tally: watch::Sender<Tally>,
+    /// Its command's count, and its own limit on that.
+    allowance: OnceLock<(Allowance, Option<u32>)>,
     /// Each round trip that is still being followed holds a receiver.
     followed: watch::Sender<()>,
     /// How many that she found Proved wait for the log, and since when it has saved none of them.
@@ -72,6 +74,7 @@ impl Line {
             gate: Mutex::default(),
             window: watch::Sender::default(),
             tally: watch::Sender::default(),
+            allowance: OnceLock::new(),
             followed: watch::Sender::default(),
             unsaved: (0, Instant::now()).into(),
         };
@@ -113,6 +116,25 @@ impl Line {
                 Err(cause)
             }
         }
+    }
+
+    /// Counts its Unproved round trips with those of its command's other sessions, and stops once all together reach a limit.
+    pub(crate) fn share(&self, allowance: &Allowance, own: Option<u32>) {
+        let state = Arc::downgrade(&self.0);
+        let stop_if = move |must_stop: bool| state.upgrade().map(|it| must_stop.then(|| it.client.hush())).is_some();
+        // Under the tally's lock, so that none is counted twice.
+        self.0.tally.send_if_modified(|tally| {
+            if self.0.allowance.set((allowance.clone(), own)).is_ok() {
+                allowance.limit(own).into_iter().for_each(|most| allowance.watch(most, stop_if.clone()));
+                allowance.spend(tally.unproved.trips);
+            }
+            false
+        });
+    }
+
+    /// Whether its command has had all the Unproved round trips that she allows.
+    pub(crate) fn is_spent(&self) -> bool {
+        self.0.allowance.get().is_some_and(|(allowance, own)| allowance.is_spent(*own))
     }
 
     pub fn client(&self) -> &Client {
@@ -234,6 +256,9 @@ impl Line {
         self.0.tally.send_modify(|tally| {
             tally.pending -= count;
             *if verdict.is_proved() { &mut tally.proved } else { &mut tally.unproved } += count;
+            if let Some((allowance, _)) = self.0.allowance.get().filter(|_| !verdict.is_proved()) {
+                allowance.spend(1);
+            }
             tally.is_overruled |= verdict.reason().is_some_and(|reason| !reason.is_seen_by_the_client());
             tally.speed = self.0.client.speed();
             tally.last_reason = verdict.reason().or(tally.last_reason);

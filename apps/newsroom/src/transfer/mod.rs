@@ -4,6 +4,7 @@
 //! and receipts are the client's.
 
 mod account;
+mod allowance;
 pub(crate) mod carrying;
 mod contents;
 mod estimate;
@@ -16,6 +17,7 @@ mod tally;
 pub mod upload;
 
 pub use account::{Account, Earlier, Gap};
+pub use allowance::Allowance;
 pub(crate) use carrying::News;
 pub use estimate::Estimate;
 pub use line::Line;

@@ -8,8 +8,10 @@ use std::time::{Duration, Instant};
 
 use alibi_client::{Bureaus, Client, Profile, Reporter};
 use alibi_newsroom::loan;
-use alibi_newsroom::mail::{Facts, Fallen, Fetched, Host, Item, Mailbox, News, Outbox, Reply, Shown, State, Unjudged};
-use alibi_newsroom::transfer::Line;
+use alibi_newsroom::mail::{
+    Facts, Fallen, Fetched, Host, Item, Mailbox, News, Outbox, Reach, Reply, Shown, State, Unjudged,
+};
+use alibi_newsroom::transfer::{Allowance, Line};
 use alibi_proof::Waiver;
 use alibi_protocol::mail::ItemId;
 use alibi_records::Disowned;
@@ -29,6 +31,7 @@ use crate::commands::letters::{self, files_in_words, plain, time_in_words};
 const UNASKED: &str =
     "asking after stored items has stopped at your --stop-after; `alibi outbox --resume` lets it go on";
 const UNJUDGED: &str = "every item is delivered, but the proofs of some that editors have may have fallen; \
+                        `alibi replies --anyway` can ask without proof, and \
                         `alibi outbox --remove ITEM` ends the asking about one";
 
 #[derive(clap::Args)]
@@ -120,6 +123,7 @@ pub async fn post(asked: &Post) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let terminal = Terminal::new(&asked.session.way_in)?;
+    terminal.allowance.limit_to(profile.stop_after);
     // Whatever fails from here on is not bad input, which would mean that nothing was sealed.
     let delivered = outbox.deliver(item.id, &terminal).await;
     if let Some(id) = terminal.renamed.get().or((!is_id_told).then_some(item.id)) {
@@ -152,11 +156,20 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
     let outbox = Outbox::of(&reporter).taking_turns(loan::is_lending(&reporter.home));
     let sends = !asked.list && asked.remove.is_none();
     if let Some(typed) = &asked.remove {
-        eprintln!("Removed {}.", outbox.remove(typed)?);
+        let removed = outbox.remove(typed)?;
+        asked.json.note(json!({ "removed": removed }));
+        let reach = match removed.reach {
+            Reach::NeverLeft => "It has never left.",
+            Reach::Begun => "Some of it had left, but nobody can open that.",
+            Reach::MayHaveArrived => "It had already gone to a bureau, so its editors may still get it.",
+            Reach::Fetched => "An editor has it.",
+        };
+        eprintln!("Removed {}. {reach}", removed.id);
     }
-    let mut waived = Waiver::default();
+    let (mut waived, allowance) = (Waiver::default(), Allowance::default());
+    let new_terminal = || Terminal::new(&asked.way_in).map(|it| Terminal { allowance: allowance.clone(), ..it });
     if let Some(typed) = &asked.bureau {
-        let (bureaus, terminal) = (Bureaus::parse(typed, &reporter.bureaus())?, Terminal::new(&asked.way_in)?);
+        let (bureaus, terminal) = (Bureaus::parse(typed, &reporter.bureaus())?, new_terminal()?);
         outbox.check_names(&bureaus, &terminal).await.context("no item was redirected")?;
         waived = terminal.waived.take();
         outbox.redirect(&bureaus)?;
@@ -167,7 +180,7 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
     if let Some(typed) = &asked.anyway {
         outbox.send_anyway(typed)?;
     }
-    let terminal = sends.then(|| Terminal::new(&asked.way_in)).transpose()?;
+    let terminal = sends.then(new_terminal).transpose()?;
     let tended = match &terminal {
         Some(terminal) if asked.watch => outbox.watch(false, terminal).await.map(|()| true),
         Some(terminal) => outbox.tend(None, terminal).await,
@@ -176,7 +189,7 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
     let has_stopped = sends && outbox.has_stopped_asking()?;
     let mut unjudged = None;
     if sends && tended.is_ok() && !has_stopped {
-        let terminal = Terminal::new(&asked.way_in)?;
+        let terminal = new_terminal()?;
         unjudged = Fetched::of(&reporter).judge(&terminal).await.err();
         waived = waived.and(&terminal.waived.take());
     }
@@ -336,6 +349,7 @@ pub fn facts_in_words(facts: &Facts) -> String {
 /// Tells of the outbox's work on standard error.
 struct Terminal<'a> {
     way_in: &'a WayIn,
+    allowance: Allowance,
     /// Of the items that are leaving, by size. Only the largest's is shown.
     meters: RefCell<BTreeMap<(u64, ItemId), Meter>>,
     last_delays: RefCell<BTreeMap<ItemId, String>>,
@@ -355,6 +369,7 @@ impl<'a> Terminal<'a> {
     fn new(way_in: &'a WayIn) -> anyhow::Result<Self> {
         crate::signals::stop_signal().map(|_| Self {
             way_in,
+            allowance: Allowance::default(),
             meters: RefCell::default(),
             last_delays: RefCell::default(),
             has_connected: Cell::default(),
@@ -369,6 +384,9 @@ impl<'a> Terminal<'a> {
 
     /// Any command that has got through sends what waits. That is not its own job, so it does not fail for it.
     async fn tend_besides(&self, outbox: &Outbox<'_>, done: Option<&Item>) {
+        if self.allowance.is_spent(None) {
+            return;
+        }
         self.has_done_its_own.set(true);
         if let Err(why) = outbox.tend(done.map(|item| item.id), self).await {
             eprintln!("alibi: the rest of your outbox waits: {why:#}");
@@ -393,6 +411,10 @@ impl Host for Terminal<'_> {
         self.has_connected.set(true);
         self.took.set(began.elapsed());
         Ok(line)
+    }
+
+    fn allowance(&self) -> Allowance {
+        self.allowance.clone()
     }
 
     async fn stopped(&self) {

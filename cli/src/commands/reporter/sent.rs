@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use alibi_newsroom::disownings;
-use alibi_newsroom::mail::{Record, Recorded, Shown};
+use alibi_newsroom::mail::{Outbox, Record, Recorded, Shown};
 use serde_json::json;
 
 use super::HomeArgs;
@@ -38,6 +38,14 @@ pub fn run(asked: &Sent) -> anyhow::Result<ExitCode> {
     let record = Record::of(&reporter);
     if asked.keep || asked.keep_none {
         record.keep(asked.keep)?;
+    }
+    if asked.keep_none {
+        for item in Outbox::of(&reporter).list()?.kept {
+            let id = item.id;
+            eprintln!(
+                "Your outbox still has all of {id:.8}, which an editor has. `alibi outbox --remove {id:.8}` destroys that copy."
+            );
+        }
     }
     let (mut listed, mut is_whole, disowned) = (Vec::new(), true, disownings::known(&reporter)?);
     for slip in record.slips()?.iter().rev() {
