@@ -50,6 +50,8 @@ struct State {
     sent: u64,
     /// Whether a sender has destroyed a piece's key, and sent those bytes again.
     is_spoiled: bool,
+    /// Whether the offer that follows the last piece must wait.
+    holds_last_offer: bool,
 }
 
 impl Gate {
@@ -81,6 +83,13 @@ impl Gate {
 
     pub fn open(&self) {
         self.state.send_modify(|state| state.allowed = u64::MAX);
+    }
+
+    /// Lets every piece through, and waits for the offer that would have them stored. The inbox never gets that.
+    #[track_caller]
+    pub fn hold_last_offer(&self) {
+        self.state.send_modify(|state| (state.allowed, state.holds_last_offer) = (u64::MAX, true));
+        self.wait("the last offer", |state| state.sent >= state.newest);
     }
 
     /// Breaks the upload's connection, so that its sender sends again all that was held. It returns as she begins to,
@@ -173,6 +182,8 @@ impl Connection {
         while let Some(ask) = asks.recv().await {
             if let Ask::Piece { index, .. } = ask {
                 changes.wait_for(|state| index < state.allowed).await.ok();
+            } else {
+                changes.wait_for(|state| !state.holds_last_offer || state.sent != self.number).await.ok();
             }
             inbox.write_all(&sealer.seal_openly(&frame(&ask))).await?;
         }

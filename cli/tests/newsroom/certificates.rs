@@ -151,9 +151,9 @@ fn facts_once(room: &Newsroom, is_wanted: impl Fn(&Value) -> bool) -> Value {
 
 /// Sends the only item, and returns its sender's facts once the log has spoken.
 fn send_to_the_end(room: &Newsroom, options: &str) -> Value {
-    let has_support = |entry: &PathBuf| fs::read_to_string(entry).is_ok_and(|text| text.contains("[state.support"));
+    let is_final = |entry: &PathBuf| fs::read_to_string(entry).is_ok_and(|text| text.contains("is_final = true"));
     let mut told = room.until(&format!("outbox --home ana{options}"), |_| {
-        crate::files_under(&room.path("ana/outbox")).iter().any(has_support)
+        crate::files_under(&room.path("ana/outbox")).iter().any(is_final)
     });
     told["items"][0]["state"]["facts"].take()
 }

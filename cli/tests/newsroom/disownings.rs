@@ -68,13 +68,14 @@ fn disown_the_tower(room: &Newsroom) {
 }
 
 #[test]
-fn a_files_verdict_covers_every_round_trip_of_the_attempt_in_hand() {
+fn an_items_verdict_covers_every_round_trip_of_the_attempt_in_hand() {
     let mut room = Newsroom::start();
     fs::write(room.path("note"), "news").unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let ana = Reporter::open(Home::new(room.path("ana"))).unwrap();
     let mut profile = ana.profile(Default::default(), None).unwrap();
-    let upload = Upload::prepare(&[room.path("note")], &ana, &mut profile, "inbox".into()).unwrap();
+    profile.item = Some(alibi_records::receipts::ItemTag([7; 16]));
+    let upload = Upload::of_item(room.path("note"), &ana, &profile, true, Default::default()).unwrap();
     let line = Line::new(Client::start(&ana, profile).unwrap());
     runtime.block_on(upload.send(&line, |_| {})).unwrap();
     runtime.block_on(line.tally().wait_for(|tally| tally.pending.trips == 0)).unwrap();

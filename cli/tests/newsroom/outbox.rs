@@ -150,8 +150,7 @@ fn a_post_with_no_answer_keeps_the_outbox_watchful_and_may_have_arrived() {
     fs::write(room.path("film"), noise(1, alibi_protocol::upload::PIECE_BYTES as usize)).unwrap();
     room.network.spawn("post", &["post", "--home", "ana", "--story", STORY, "film"]);
     gate.pass(1);
-    // This waits for the second piece, which is the last.
-    gate.sees_a_key_withheld();
+    gate.hold_last_offer();
     let reporter = Reporter::open(Home::new(room.path("ana"))).unwrap();
     let is_well = tokio::runtime::Runtime::new().unwrap().block_on(Outbox::of(&reporter).tend(None, &Idle)).unwrap();
     assert!(!is_well, "the app would look again only after minutes");

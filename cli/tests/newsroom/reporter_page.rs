@@ -80,9 +80,9 @@ fn a_tick_covers_the_country_that_she_has_just_typed_and_no_reply_is_asked_for_a
     room.run(&format!("settings --home ana --never {FAR}")).ok();
     let mut ana = open(&room);
     let tab = &mut ana.tab;
-    tab.click("#country");
-    tab.write("Belgium");
-    tab.click("#anyway");
+    tab.shows("#avoiding", "Avoiding");
+    // One click ends her typing and ticks the box.
+    tab.eval("country.value = 'Belgium', country.dispatchEvent(new Event('change')), anyway.click()");
     tab.shows("#chosen", "Belgium");
     tab.fill("#story", STORY);
     tab.fill("#message", "news");
