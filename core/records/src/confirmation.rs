@@ -1,11 +1,10 @@
 //! Whether a landmark or endpoint is known, right now, to be inside its disc.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 
 use alibi_base::Stamp;
 
-use crate::lost_time::Timekeeping;
 use crate::registration::Standing;
 
 /// Set by an anchor's survey, and obeyed by the threads that register it and carry its cells. Clones share it.
@@ -22,7 +21,9 @@ struct State {
     doubt: Mutex<Option<Standing>>,
     listed: AtomicBool,
     steady: AtomicBool,
-    timekeeping: Mutex<Timekeeping>,
+    /// On the raw clock: until when it is known not to have stood still.
+    vouched_ms: Mutex<Option<u64>>,
+    holds_a_ticket: AtomicBool,
 }
 
 impl Confirmation {
@@ -42,8 +43,23 @@ impl Confirmation {
         *self.0.doubt.lock().expect("nothing panics with this lock")
     }
 
-    pub fn timekeeping(&self) -> MutexGuard<'_, Timekeeping> {
-        self.0.timekeeping.lock().expect("nothing panics with this lock")
+    /// Says until when, on the raw clock, other machines have vouched that it never stood still.
+    pub fn set_vouched(&self, vouched_ms: Option<u64>) {
+        *self.0.vouched_ms.lock().expect("nothing panics with this lock") = vouched_ms;
+    }
+
+    /// Whether a ticket that came at that moment may be used. An anchor that was dropped in a sleep which it has yet to
+    /// notice must not be listed again while it still carries cells.
+    pub(crate) fn clears_ticket(&self, came: Stamp, now: Stamp) -> bool {
+        let vouched_ms = *self.0.vouched_ms.lock().expect("nothing panics with this lock");
+        let must_wait = self.is_confirmed(now) && vouched_ms.is_some_and(|ms| ms < came.raw_ns / 1_000_000);
+        self.0.holds_a_ticket.store(must_wait, Ordering::Relaxed);
+        !must_wait
+    }
+
+    /// Whether a registration waits for [`Self::set_vouched`].
+    pub fn holds_a_ticket(&self) -> bool {
+        self.0.holds_a_ticket.load(Ordering::Relaxed)
     }
 
     pub fn set_steady(&self, steady: bool) {

@@ -12,7 +12,6 @@ pub mod footing;
 mod handed_out;
 pub mod item;
 pub mod keyholders;
-pub mod lost_time;
 pub mod masthead;
 pub mod merkle;
 mod network;

@@ -15,7 +15,6 @@ use rand::rngs::StdRng;
 use rand::{CryptoRng, Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
-use crate::lost_time::{Reading, Uptime};
 use crate::snapshot::CircuitKey;
 use crate::{Confirmation, Network};
 
@@ -72,6 +71,13 @@ impl Endorsement {
 pub struct Ticket {
     pub position: u64,
     pub seal: [u8; 16],
+}
+
+/// How long one process of a replica has run, on its raw clock. Anchors of release 0.9 check their own clocks by it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Uptime {
+    pub run: u64,
+    pub ms: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -270,8 +276,8 @@ pub struct Registrar {
     /// Those that were sent the registration, and have given no standing.
     tried: Vec<SocketAddr>,
     nonce: u64,
-    /// That nonce and the one before, each with the time at which it first left.
-    asked: [Option<(u64, Stamp)>; 2],
+    /// A ticket that is not yet [cleared](Confirmation::clears_ticket), with whence and when it came.
+    waiting: Option<(Ticket, SocketAddr, Stamp)>,
     due: Stamp,
     /// Until then it ignores reminders.
     reminded: Stamp,
@@ -303,7 +309,7 @@ impl Registrar {
             registries: network.registries(),
             tried: Vec::new(),
             nonce,
-            asked: [None; 2],
+            waiting: None,
             due,
             reminded: due,
             retry: FIRST_RETRY,
@@ -366,6 +372,11 @@ impl Registrar {
         if now < self.due {
             return Vec::new();
         }
+        if let Some((ticket, registry, came)) = self.waiting {
+            self.waiting.take_if(|_| self.confirmation.as_ref().is_none_or(|it| it.clears_ticket(came, now)));
+            self.due = now + if self.waiting.is_some() { HOLD_POLL } else { self.jittered(self.retry) };
+            return Vec::from_iter(self.waiting.is_none().then(|| (registry, self.registration(ticket))));
+        }
         // An anchor follows the directory, and so can see when it has been dropped.
         let content = self.confirmation.as_ref().is_some_and(Confirmation::is_listed)
             && self.standing.is_some_and(Standing::is_listed)
@@ -378,9 +389,6 @@ impl Registrar {
             self.tried.clear();
         }
         (self.settled, self.asking) = (None, true);
-        if self.asked[0].is_none_or(|(nonce, _)| nonce != self.nonce) {
-            self.asked = [Some((self.nonce, now)), self.asked[0]];
-        }
         self.due = now + self.jittered(self.retry);
         self.retry = (self.retry * 3 / 2).min(LONGEST_RETRY);
         let ask = Request::new(self.nonce, None).encode();
@@ -399,12 +407,15 @@ impl Registrar {
 
     /// Takes a registry's datagram, and returns any to send back to it.
     pub fn handle(&mut self, from: SocketAddr, bytes: &[u8], now: Stamp) -> Option<Vec<u8>> {
-        let (answer, clocks) = codec::decode_prefix(bytes).ok()?;
+        let (answer, _) = codec::decode_prefix(bytes).ok()?;
         match answer {
-            Answer::Ticket { nonce, .. } if self.has_lost_time(from, nonce, clocks, now) => None,
             Answer::Ticket { nonce, ticket } if nonce == self.nonce && self.asking && !self.tried.contains(&from) => {
                 self.asking = false;
                 self.tried.push(from);
+                if self.confirmation.as_ref().is_some_and(|it| !it.clears_ticket(now, now)) {
+                    (self.waiting, self.due) = (Some((ticket, from, now)), now + HOLD_POLL);
+                    return None;
+                }
                 Some(self.registration(ticket))
             }
             Answer::Standing { nonce, standing } if nonce == self.nonce => {
@@ -424,18 +435,6 @@ impl Registrar {
             }
             _ => None,
         }
-    }
-
-    /// Compares an anchor's clock with that of the replica which gave a ticket.
-    fn has_lost_time(&self, from: SocketAddr, nonce: u64, clocks: &[u8], now: Stamp) -> bool {
-        let agrees = || {
-            let (_, asked) = self.asked.into_iter().flatten().find(|(asked, _)| *asked == nonce)?;
-            let ((_date_s, uptime), _): ((u64, Uptime), _) = codec::decode_prefix(clocks).ok()?;
-            let [asked_ms, heard_ms] = [asked, now].map(|it| (it.raw_ns + it.asleep_ns) / 1_000_000);
-            let reading = Reading { uptime, asked_ms, heard_ms };
-            Some(self.confirmation.as_ref()?.timekeeping().hear(from, reading, self.registries.len()))
-        };
-        agrees() == Some(false)
     }
 
     fn registration(&self, ticket: Ticket) -> Vec<u8> {
@@ -519,21 +518,23 @@ mod tests {
     }
 
     #[test]
-    fn an_anchor_that_wakes_from_a_sleep_which_its_clocks_missed_is_not_listed_again() {
-        let mut registrar = registrar();
-        let confirmation = registrar.hold().confirmation;
-        let mut registers = |missed: Duration| {
-            let now = registrar.deadline();
-            let uptime = Uptime { run: 1, ms: now.raw_ns / 1_000_000 + missed.as_millis() as u64 };
-            let answered = registrar.poll(now).into_iter().filter_map(|(registry, _)| {
-                let ticket = Answer::Ticket { nonce: registrar.nonce, ticket: Ticket { position: 0, seal: [0; 16] } };
-                registrar.handle(registry, &ticket.encode_dated(Duration::ZERO, uptime), now)
-            });
-            answered.count() == 1
-        };
-        let hour = Duration::from_secs(3_600);
-        assert_eq!([Duration::ZERO, Duration::ZERO, hour, hour].map(&mut registers), [true, true, false, false]);
-        assert!(confirmation.timekeeping().lost().is_some());
+    fn an_anchor_that_carries_cells_uses_a_ticket_only_once_its_clock_is_vouched_for() {
+        for is_vouched_for in [true, false] {
+            let mut registrar = registrar();
+            let (confirmation, came) = (registrar.hold().confirmation, Stamp::default() + Duration::from_secs(2));
+            confirmation.set_vouched(Some(1_000));
+            confirmation.set(came, None);
+            let (registry, _) = registrar.poll(came)[0];
+            let ticket = Answer::Ticket { nonce: registrar.nonce, ticket: Ticket { position: 0, seal: [0; 16] } };
+            assert_eq!(registrar.handle(registry, &codec::encode(&ticket), came), None);
+            assert!((0..100).all(|_| registrar.poll(registrar.deadline()).is_empty()) && confirmation.holds_a_ticket());
+            match is_vouched_for {
+                true => confirmation.set_vouched(Some(2_000)),
+                false => confirmation.set(came, Some(Standing::Unchecked)),
+            }
+            let [(to, request)] = &registrar.poll(registrar.deadline())[..] else { panic!("one datagram is due") };
+            assert!(*to == registry && Request::decode(request).unwrap().unwrap().registration.is_some());
+        }
     }
 
     #[test]

@@ -33,6 +33,7 @@ use crate::calls::{
     Compare, Confer, Conferred, Feed, Follow, GetDeltas, GetDisowned, GetReleasedMarks, GetSnapshot, KeepReleasedMark,
     Progress, Redeem, Remind, Report, SetFull, Show,
 };
+use crate::clocks::{ReadClock, Round};
 use crate::desk::GetMasthead;
 use crate::surveys::{Dispatch, Surveys};
 use crate::view::Event;
@@ -239,6 +240,11 @@ impl Follower {
     /// For surveyors: has these nodes dropped.
     pub async fn report(&self, findings: Vec<Finding>) -> Result<(), Error> {
         self.0.group().call(&Report(findings), TIMEOUT).await
+    }
+
+    /// For anchors: asks every replica.
+    pub async fn read_clocks(&self, call: ReadClock) -> Round {
+        Round::ask(&self.0.node, self.replicas(), call).await
     }
 
     /// For anchors: has the directory take a dispatch of the run that has these keys, and returns the surveys.

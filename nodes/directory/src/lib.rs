@@ -9,6 +9,7 @@ mod bookmark;
 mod bureaus;
 pub mod calls;
 mod checkup;
+pub mod clocks;
 mod date;
 pub mod desk;
 mod follower;

@@ -33,6 +33,7 @@ use crate::calls::{
     Report, Resurvey, SetFull, WriteNothing,
 };
 use crate::checkup::Examine;
+use crate::clocks::Clock;
 use crate::desk::{AskInbox, GetKeyholders, GetMasthead, GetNewsroom, SetApart, spare_of};
 use crate::follower::canvass::Canvass;
 use crate::history::History;
@@ -105,7 +106,9 @@ pub fn run(home: &Home, limit: crate::Limit) -> anyhow::Result<()> {
         bureaus.serve(&node);
         let group = Group::new(&node, &network.directory_peers());
         let releases = registry::Releases::default();
-        let reminder = registry::start(own.registry, &signing_key, group.clone(), replica.clone(), releases.clone())?;
+        let clock = Clock::start()?;
+        let reminder =
+            registry::start(own.registry, &signing_key, group.clone(), replica.clone(), releases.clone(), clock)?;
         let (network, (reads, allowances)) = (Arc::new(network), Default::default());
         let server = Server {
             node: node.clone(),
@@ -123,6 +126,8 @@ pub fn run(home: &Home, limit: crate::Limit) -> anyhow::Result<()> {
             limit,
         };
         server.serve_all();
+        let gate = server.clone();
+        clock.serve(&node, move |key| gate.role(key).is_some_and(|role| role.surveyed().is_some()));
         gateway::open(&server, &identity, own, witnesses, tcp_443).await;
         tokio::spawn(server.clone().follow_operator());
         tokio::spawn(server.clone().keep_key_in_force());
@@ -459,10 +464,13 @@ impl Server {
         self.replica.witnessed().await.map(|()| done)
     }
 
-    async fn confer(self, anchor: PublicKey, Confer { dispatch, seal }: Confer) -> Result<Conferred, Unavailable> {
+    async fn confer(self, anchor: PublicKey, Confer { mut dispatch, seal }: Confer) -> Result<Conferred, Unavailable> {
         self.replica.leading()?;
         if !Bond::new(&self.keys, dispatch.run.0).is_some_and(|bond| bond.opens(Confer::PURPOSE, &dispatch, &seal)) {
             return Ok(Conferred::SealFor(self.keys.circuit_key()));
+        }
+        if self.tell(|state| state.listing.surveys().has_ended(&anchor, dispatch.boot)).await? {
+            dispatch.boot = dispatch.boot.renamed(rand::random());
         }
         if self.replica.local(|state| state.listing.surveys_after(&anchor, &dispatch, &state.view.roster).is_some())? {
             self.replica.propose(&Command::Dispatch(anchor, dispatch.into())).await?;

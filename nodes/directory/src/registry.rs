@@ -20,7 +20,6 @@ use alibi_net::clock;
 use alibi_net::udp::{Datagram, Inbox, Outbox, Socket};
 use alibi_onion::survey::sign;
 use alibi_protocol::signpost::bureau_sign;
-use alibi_records::lost_time::Uptime;
 use alibi_records::registration::{Answer, Inquiry, Request, Standing, Ticket};
 use alibi_records::{Scope, addresses};
 use alibi_replica::{Group, Replica};
@@ -31,6 +30,7 @@ use tokio::sync::mpsc;
 pub use self::releases::Releases;
 use self::touch::Touch;
 use crate::calls::Register;
+use crate::clocks::{self, Clock};
 use crate::listing::Application;
 use crate::second_address;
 use crate::state::State;
@@ -149,6 +149,7 @@ pub fn start(
     group: Group,
     replica: Replica<State>,
     releases: Releases,
+    own_clock: Clock,
 ) -> io::Result<Reminder> {
     let socket = Arc::new(Socket::bind(address)?);
     let sealer = Sealer(hmac::Key::new(hmac::HMAC_SHA256, &Hash::of("alibi ticket key", &signing_key.seed()).0));
@@ -165,7 +166,6 @@ pub fn start(
     let registry = Registry { scope: Scope::of(address.ip()), sealer, replica, waiting, unchecked, releases };
     std::thread::Builder::new().name("registry".into()).spawn(move || {
         let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
-        let (run, started_ns) = (rand::random(), clock::raw_ns());
         let mut listed = Addresses { snapshot: 0, log: addresses::Log::new(rand::random()) };
         loop {
             socket.receive(&mut inbox, None).expect("a bound socket can be read");
@@ -197,7 +197,7 @@ pub fn start(
                 }
                 let Some(request) = Request::decode(datagram.bytes) else { continue };
                 if let Some(answer) = request.map_or_else(Some, |request| registry.answer(&datagram, request)) {
-                    let uptime = Uptime { run, ms: clock::raw_ns().saturating_sub(started_ns) / 1_000_000 };
+                    let uptime = own_clock.uptime(clocks::now_ms());
                     outbox.push(datagram.peer, datagram.local, 0, &answer.encode_dated(clock::wall(), uptime));
                 }
             }

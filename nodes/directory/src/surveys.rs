@@ -172,6 +172,13 @@ impl Surveys {
         Some(self.likeness(key, run.declared?.0, run.address))
     }
 
+    /// Whether a survey or a proved disc names this stretch of a boot, and a later stretch has been heard of.
+    pub fn has_ended(&self, key: &PublicKey, boot: Boot) -> bool {
+        let is_placed = |it: &Anchor| it.names(boot) || it.proved.as_ref().is_some_and(|(its, _)| its.is(boot));
+        let is_followed = |machine: &Machine| machine.boot.shares_id(boot) && !machine.boot.is(boot);
+        self.anchors.get(key).is_some_and(is_placed) && self.machines.get(key).is_some_and(is_followed)
+    }
+
     /// The place with which an anchor's latest run may be listed, or why it has none.
     pub fn place(&self, key: &PublicKey) -> Result<Place, Standing> {
         let anchor = self.anchors.get(key).ok_or(Standing::Unchecked)?;

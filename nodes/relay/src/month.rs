@@ -172,7 +172,7 @@ impl Record {
 #[cfg(test)]
 mod tests {
     use alibi_base::Stamp;
-    use alibi_records::lost_time::Uptime;
+    use alibi_records::registration::Uptime;
     use alibi_records::registration::{Answer, Request, Ticket};
 
     use super::*;

@@ -1,19 +1,16 @@
 //! The boot and the machine in which this process runs.
 
-use std::time::Duration;
 use std::{env, io};
 
+use alibi_directory::clocks;
 use alibi_directory::surveys::Boot;
 use alibi_net::{clock, machine};
 
-/// A test sets these to have a process pass for a later boot, or another machine. Each is added to the truth, so it can
-/// hide nothing.
-pub const REBOOTS_VARIABLE: &str = "ALIBI_REBOOTS";
+/// A test sets this to have a process pass for one on another machine. It is added to the truth, so it can hide nothing.
 pub const MACHINE_VARIABLE: &str = "ALIBI_MACHINE";
 
-pub(crate) fn boot(asleep: Duration) -> io::Result<Boot> {
-    let added = |variable| env::var(variable).unwrap_or_default();
-    let id = clock::boot_id()?;
-    let host = machine::description(&id) + &added(MACHINE_VARIABLE);
-    Ok(Boot::new(&(id + &added(REBOOTS_VARIABLE)), asleep).on(&host))
+pub(crate) fn boot() -> io::Result<Boot> {
+    let host = machine::description(&clock::boot_id()?);
+    let host = host + &env::var(MACHINE_VARIABLE).unwrap_or_default();
+    Ok(Boot::new(&clocks::boot_id()?, clock::asleep_since_boot()).on(&host))
 }

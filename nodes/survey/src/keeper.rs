@@ -5,16 +5,16 @@ use std::{fs, io};
 
 use alibi_base::{Home, PublicKey, Stamp, codec, files};
 use alibi_directory::Follower;
-use alibi_directory::surveys::{Boot, Conflict, Surveys};
+use alibi_directory::surveys::{Boot, Conflict, Dispatch, Surveys};
 use alibi_net::clock;
 use alibi_onion::NodeKeys;
 use alibi_records::registration::{Hold, Standing};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
-use crate::lost_time::LostTime;
 use crate::note::Note;
 use crate::timer::Timer;
+use crate::watch::{Watch, ms};
 
 /// Holds the boot in which this home was first started.
 const FIRST_BOOT: &str = "first-boot-1";
@@ -35,9 +35,11 @@ pub(crate) struct Keeper {
     started: Stamp,
     directory: Follower,
     runtime: Handle,
-    lost_time: LostTime,
+    watch: Watch,
     note: Note,
     noted: Vec<Conflict>,
+    /// One with news, and when it was made. It waits until the stretch is known to have lasted so long.
+    unsent: Option<(Dispatch, Stamp)>,
     call: Option<JoinHandle<Option<Surveys>>>,
     called: Stamp,
     is_listed: bool,
@@ -54,14 +56,20 @@ impl Keeper {
         directory: Follower,
         runtime: Handle,
     ) -> io::Result<Self> {
-        let lost_time = LostTime::recall(home, hold.confirmation.clone(), runtime.clone())?;
         // The stamp comes first, so that any suspend which the boot lacks shows in it.
-        let (started, boot) = (clock::now(), crate::host::boot(clock::asleep_since_boot() + lost_time.total())?);
+        let (started, boot) = (clock::now(), crate::host::boot()?);
+        let has_run = home.data().join(FIRST_BOOT).exists();
+        let watch = Watch::start((key, boot), (home, has_run), directory.clone(), runtime.clone())?;
         let is_first_boot = is_first_boot(home, boot)
             .inspect_err(|error| tracing::warn!(%error, "cannot tell whether this is this node's first boot"))
             .unwrap_or(false);
         let note = Note::new(home, CONFLICTS, runtime.clone());
-        let noted: Vec<Conflict> = note.read().unwrap_or_default();
+        let noted: Option<Vec<Conflict>> = note.read().map_err(|why| {
+            io::Error::other(format!(
+                "{why}; it may say that an anchor answered too soon for its place, so check the anchors' places before you delete it"
+            ))
+        })?;
+        let noted = noted.unwrap_or_default();
         Ok(Self {
             timer: Timer::new(started, (key, keys.clone()), (boot, is_first_boot), noted.clone(), &mut rand::rng()),
             outdated: true,
@@ -71,9 +79,10 @@ impl Keeper {
             started,
             directory,
             runtime,
-            lost_time,
+            watch,
             note,
             noted,
+            unsent: None,
             call: None,
             called: Stamp::default(),
             is_listed: false,
@@ -83,16 +92,18 @@ impl Keeper {
 
     /// When to call [`Self::confer`]. An anchor that waits to be listed looks for news at every turn.
     pub fn deadline(&self, now: Stamp) -> Stamp {
-        if self.is_listed && self.call.is_none() && !self.outdated { self.timer.deadline() } else { now }
+        let is_idle = self.is_listed && self.call.is_none() && self.unsent.is_none() && !self.outdated;
+        if is_idle { self.timer.deadline().min(self.watch.deadline(now)) } else { now }
     }
 
     /// Stops the anchor, or lets it go on. Returns whether it may.
     pub fn enforce(&mut self, now: Stamp) -> bool {
-        let keeps_time = now.slept_since(self.started) || self.lost_time.mind(now);
+        let keeps_time = now.slept_since(self.started) || self.watch.keeps_time(now);
         let view = self.directory.view();
         let role = view.roster.role(&self.key).filter(|role| role.surveyed().is_some() && keeps_time);
         let doubt = role.map_or(Some(Standing::Unchecked), |_| self.timer.doubt(now));
         self.hold.confirmation.set_steady(role.is_some_and(|role| role.is_steady()) && self.timer.is_steady());
+        self.hold.confirmation.set_vouched(self.watch.timekeeping.vouched_ms());
         self.hold.confirmation.set(self.started, doubt);
         match doubt {
             _ if doubt == self.doubt => {}
@@ -111,7 +122,10 @@ impl Keeper {
     pub fn confer(&mut self, now: Stamp) {
         if let Some(call) = self.call.take_if(|call| call.is_finished()) {
             match self.runtime.block_on(call) {
-                Ok(Some(surveys)) => self.timer.follow(now, surveys),
+                Ok(Some(surveys)) => {
+                    self.timer.follow(now, surveys);
+                    self.timer.declared_boot().inspect(|name| self.watch.timekeeping.adopt(*name));
+                }
                 _ => self.outdated = true,
             }
         }
@@ -126,18 +140,26 @@ impl Keeper {
         self.hold.confirmation.set_listed(is_listed);
         self.is_listed = is_listed;
 
-        let has_slept = now.slept_since(self.started) || self.hold.confirmation.timekeeping().is_in_doubt();
-        if self.call.is_some() || now < self.called + CALL_EVERY || !is_enrolled || has_slept {
+        if !is_enrolled || now.slept_since(self.started) {
             return;
         }
-        let (dispatch, is_news) = self.timer.dispatch(now, is_listed);
-        if is_news || self.outdated || self.called + ASK_EVERY <= now {
+        if self.call.is_none() && self.unsent.is_none() && self.called + CALL_EVERY <= now {
+            let (dispatch, is_news) = self.timer.dispatch(now, is_listed);
+            if is_news || self.outdated || self.called + ASK_EVERY <= now {
+                self.unsent = Some((dispatch, if is_news { now } else { Stamp::default() }));
+            }
+        }
+        let endorsed =
+            |watch: &Watch, (dispatch, made): &(Dispatch, Stamp)| watch.timekeeping.endorse(dispatch, ms(*made));
+        let is_waiting = self.unsent.as_ref().is_some_and(|unsent| endorsed(&self.watch, unsent).is_none());
+        self.watch.turn(now, is_waiting || self.hold.confirmation.holds_a_ticket());
+        if let Some(dispatch) = self.unsent.as_ref().and_then(|unsent| endorsed(&self.watch, unsent)) {
             let (directory, keys) = (self.directory.clone(), self.keys.clone());
             self.call = Some(self.runtime.spawn(async move {
                 let warn = |error: &_| tracing::warn!(%error, "cannot ask the directory about this node's place");
                 directory.confer(&keys, &dispatch).await.inspect_err(warn).ok()
             }));
-            (self.called, self.outdated) = (now, false);
+            (self.unsent, self.called, self.outdated) = (None, now, false);
         }
     }
 }

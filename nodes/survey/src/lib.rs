@@ -9,7 +9,6 @@
 mod driver;
 mod host;
 mod keeper;
-mod lost_time;
 mod note;
 mod places;
 mod repeats;
@@ -18,10 +17,13 @@ mod signs;
 mod sounding;
 mod surveyor;
 mod targets;
+mod timekeeping;
 mod timer;
+mod watch;
 
+pub use alibi_directory::clocks::REBOOTS_VARIABLE;
 pub use driver::{REPORT_EVERY, next_turn, run, start};
-pub use host::{MACHINE_VARIABLE, REBOOTS_VARIABLE};
+pub use host::MACHINE_VARIABLE;
 pub use surveyor::Surveyor;
 pub use timer::Timer;
 

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use alibi_base::{Home, checksummed, files};
+use alibi_base::{BadInput, Home, checksummed, files};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
@@ -23,10 +23,9 @@ impl Note {
         Self { folder: home.data(), name, runtime, writing: None }
     }
 
-    /// `None` if it is missing or damaged.
-    pub fn read<T: DeserializeOwned>(&self) -> Option<T> {
-        let read = checksummed::read(FORMAT, &self.folder.join(self.name));
-        read.inspect_err(|why| tracing::error!("{why}; this node goes on without it")).ok()?
+    /// `None` only if there is none.
+    pub fn read<T: DeserializeOwned>(&self) -> Result<Option<T>, BadInput> {
+        checksummed::read(FORMAT, &self.folder.join(self.name))
     }
 
     /// Whether the last write has ended.

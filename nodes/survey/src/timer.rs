@@ -246,9 +246,14 @@ impl Timer {
         }
     }
 
+    /// The boot that the directory has on record for this run.
+    pub fn declared_boot(&self) -> Option<Boot> {
+        let run = self.surveys.get(&self.key)?.run.filter(|run| run.circuit_key.0 == self.keys.circuit_key())?;
+        Some(run.declared?.0)
+    }
+
     fn is_declared(&self) -> bool {
-        let run = self.surveys.get(&self.key).and_then(|own| own.run);
-        run.is_some_and(|run| run.circuit_key.0 == self.keys.circuit_key() && run.declared.is_some())
+        self.declared_boot().is_some()
     }
 
     /// Silent neighbours hold up no trial: it only looks for an error in the survey, which is trusted.

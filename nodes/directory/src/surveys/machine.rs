@@ -58,6 +58,21 @@ impl Boot {
         self
     }
 
+    /// The same boot, once it has slept so much longer.
+    pub fn after_sleep(self, asleep: Duration) -> Self {
+        Self { asleep: self.asleep + asleep, ..self }
+    }
+
+    /// Another stretch of the same boot, for a sleep whose length nobody knows. `draw` must be random.
+    pub fn renamed(self, draw: u64) -> Self {
+        Self { asleep: Duration::from_secs(draw >> 2), ..self }
+    }
+
+    /// Whether no reboot lies between the two.
+    pub fn shares_id(self, other: Self) -> bool {
+        self.id() == other.id()
+    }
+
     pub fn is(self, other: Self) -> bool {
         (self.id() == other.id() && !self.is_on_another_host_than(other) || planted(Fault::SurveyOutlastsBoot))
             && (self.asleep.abs_diff(other.asleep) <= ASLEEP_TOLERANCE || planted(Fault::SurveyOutlastsSleep))
