@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::{TcpListener, UdpSocket};
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -9,9 +10,9 @@ use alibi_base::Home;
 use alibi_net::seam::{Frame, Kind};
 use alibi_onion::survey::{Answer, Challenge};
 
-use crate::common::{Network, Ran, eventually};
+use crate::common::{DIRECTORY_PORTS, Network, Ran, eventually};
 use crate::switch::{Switch, start, start_with};
-use crate::{ENDPOINT, LANDMARK};
+use crate::{ENDPOINT, LANDMARK, await_problem};
 
 /// As the node itself tells it.
 fn circuit_key(network: &Network, switch: &Switch, name: &str, port: u16) -> [u8; 32] {
@@ -40,6 +41,39 @@ fn suspend(network: &Network, switch: &Switch, name: &str, port: u16) {
     network.await_log(name, "was suspended");
 }
 
+fn start_every_replica_anew(network: &mut Network, start: fn(&mut Network, &str)) {
+    let names = DIRECTORY_PORTS.map(|port| format!("directory-{port}"));
+    names.iter().for_each(|name| network.kill(name));
+    names.iter().for_each(|name| start(network, name));
+}
+
+fn start_again(network: &mut Network, anchor: &str) {
+    std::fs::remove_file(network.path(&format!("{anchor}.log"))).unwrap();
+    network.start_node(anchor);
+    network.await_log(anchor, "place is confirmed");
+}
+
+#[test]
+fn a_survey_outlasts_a_reboot_of_every_replica_and_a_lost_disk_but_lost_conflicts_need_a_person() {
+    let (mut network, _) = start();
+    let data = network.home_of("relay-7300").join("data");
+    let size = || std::fs::metadata(data.join("clock-2")).map_or(0, |file| file.len());
+    let before = eventually("its first readings", || Some(size()).filter(|size| *size > 0).ok_or(()));
+    start_every_replica_anew(&mut network, Network::boot);
+    eventually("its ties with the new clocks", || (size() > before + 40).then_some(()).ok_or(()));
+    network.await_proved(0);
+    network.kill("relay-7300");
+    std::fs::remove_dir_all(&data).unwrap();
+    start_again(&mut network, "relay-7300");
+    network.await_proved(0);
+
+    network.kill("relay-7300");
+    std::fs::write(data.join("conflicts-1"), "damaged").unwrap();
+    network.start_node("relay-7300");
+    network.await_log("relay-7300", "check the anchors' places before you delete it");
+    await_problem(&network, &["landmark_down"], "tower");
+}
+
 #[test]
 fn a_landmark_comes_back_from_a_suspend_with_a_new_circuit_key() {
     let (network, switch) = start();
@@ -55,10 +89,12 @@ fn a_sleep_that_none_of_an_anchors_clocks_counted_ends_its_survey_for_good() {
     assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success());
     let home = network.home_of("relay-7300");
     eventually("its first readings", || {
-        let kept = std::fs::metadata(home.join("data/clock-1"));
+        let kept = std::fs::metadata(home.join("data/clock-2"));
         kept.ok().filter(|file| file.len() > 120).ok_or(())
     });
     network.kill("relay-7300");
+    start_every_replica_anew(&mut network, Network::start_node);
+    let data = home.join("data");
     let (home, others) =
         (home.display().to_string(), std::mem::replace(&mut network.environment, Box::new(|_| Vec::new())));
     network.environment = Box::new(move |arguments| {
@@ -68,11 +104,17 @@ fn a_sleep_that_none_of_an_anchors_clocks_counted_ends_its_survey_for_good() {
     network.start_node("relay-7300");
     network.await_log("relay-7300", "clocks stood still");
     network.await_proved(1);
-    network.kill("relay-7300");
-    std::fs::remove_file(network.path("relay-7300.log")).unwrap();
-    network.start_node("relay-7300");
-    network.await_log("relay-7300", "place is confirmed");
-    network.await_proved(1);
+    let faults: [fn(&Path); 3] = [
+        |_| {},
+        |data| std::fs::write(data.join("clock-2"), "damaged").unwrap(),
+        |data| std::fs::remove_dir_all(data).unwrap(),
+    ];
+    for fault in faults {
+        network.kill("relay-7300");
+        fault(&data);
+        start_again(&mut network, "relay-7300");
+        network.await_proved(1);
+    }
     network.run(&["admin", "resurvey", "tower"]).ok();
     network.await_proved(0);
 }

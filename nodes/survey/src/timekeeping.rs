@@ -50,7 +50,8 @@ pub(crate) enum End {
 }
 
 /// What an earlier process left on the anchor's disk.
-pub(crate) enum Left {
+#[derive(Clone)]
+pub enum Left {
     Nothing,
     Own(Logbook),
     /// Its ties are with the uptimes of replicas' processes.
