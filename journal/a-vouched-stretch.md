@@ -1,0 +1,73 @@
+# A survey names a stretch that other clocks vouch for
+
+## The problem
+
+A machine that hibernates with a dead clock battery wakes in the same boot, with no time asleep. [0.9.0](leads-in-clocks-and-keys.md) looked for such a sleep in the uptimes of the directory's
+processes, and kept the survey unless two of them showed one. So whatever took the evidence away kept the survey. The tests of 0.9.0 got [false proofs by five routes](bugs/unseen-sleep-keeps-survey.md).
+
+## The rule
+
+The default is turned round. An anchor declares a *stretch* of its boot, under a random name, and surveys and proved discs hold for that name alone. A process may declare an earlier name only if clocks
+that were read within that stretch have since moved on just as far as its own. With no such word it draws a new name, which is then treated as a reboot is.
+
+- **The clocks are machines', not processes'.** A replica gives its raw clock and a hash of its boot. A restart of the program, or of every program, then costs nothing.
+- **A new clock speaks through the other anchors.** Each leaves its logbook in the replicas' memory. If all replicas reboot, an anchor that knew an old clock and a new one says how the two stand.
+- **Vouchers must be at least as many as the silent**, and an accuser is outvoted only by more than all the rest. A clock of the anchor's own machine does not vouch, and nor does one that has lost time itself.
+- **A reading becomes a tie only once a later round is vouched for.** Otherwise a new replica's first reading, from after the sleep, would vouch for it.
+- **News waits for the next round.** A timing, a first declaration, and the registration of an anchor that carries cells leave only when a round that began later is vouched for.
+- **The directory's leader renames a stretch that has ended.** It knows that from the last boot that it heard of, which it already kept. This also covers anchors that still run 0.9.0.
+
+## Options
+
+These were settled by argument and in the model.
+
+| Option | Why not |
+|---|---|
+| Patch each route | In the old rules the search finds the five, and as many more that mix them. |
+| Ties in the directory's replicated state | A new command and a new save, so no rolling upgrade. A tie is worthless once its clock has rebooted, so replication would add nothing. |
+| Ties on the anchor's disk alone | Safe, but a lost `data` would end a sound survey. |
+| Ties at each replica alone, on its disk | A second file format, and the replica cannot bracket a reading without a second round trip. |
+| Only processes as witnesses | Stopping and starting a whole network would end every survey. |
+| Count on the old name with the lost time added | Nobody knows that time when no clock can tell, and an old file would draw a name twice. |
+| Sign the tickets | A signature for each stranger's datagram, or a new key agreement. The calls between nodes are authenticated already. |
+| Any one voucher will do | A replica in the same rack sleeps along. |
+| Allow drift without a limit, as 0.9.0 did | After a month's absence it excuses 43 minutes of sleep. It now ends at a minute. |
+
+Two first thoughts were wrong. Comparing through every clock that two anchors share would accuse both after a month, from drift alone, so only their newest ties count.
+And a replica that answered with less time than had passed was to vouch, as in 0.9.0; but it may just have slept longer.
+
+## The search
+
+`nodes/survey/src/timekeeping/tests/` runs the real `Timekeeping` and `Surveys` with three anchors and three replicas. It draws histories of 32 events: sleeps, stops and starts, damaged, lost and old files, surveys,
+and restarts, reboots, replacements and cuts of replicas. No anchor that has moved may work under its survey once it has restarted or heard from most replicas, and no survey may return.
+The present rules pass 20,000 histories. With a copy of the old rules, 4,000 histories give these, shrunk:
+
+| Case | History |
+|---|---|
+| `trust/later-restart-hides-sleep` | sleep, restart two replicas |
+| `twice/restarted-replica-overrules-lost-time` | sleep, restart one, cut another |
+| `trust/replaced-replicas-hide-sleep` | sleep, replace two |
+| `trust/damaged-note-revives-survey` | sleep, the survey ends, damage the file, start |
+| `trust/fresh-home-revives-survey` | sleep, the survey ends, wipe the disk, start |
+
+## The cost
+
+Each anchor makes one small call a second to each replica, and a round waits half a second for a dead one. These need no operator: a rolling restart, a stepped date, a lost or old disk of an anchor,
+a restart of every replica or of the whole network, and a reboot or replacement of every replica while most other anchors answer. These now end a sound survey, which leaves a proved disc or needs `resurvey`:
+
+- Every replica reboots or is replaced at once, and the other anchors that can vouch are no more than the silent ones, for some 20 s. A lone anchor is always in that case.
+- An anchor loses its disk, and every replica restarts before it is back.
+- Most replicas' clocks jump or stand still by over 5 s at once. For a directory of one, that is any such jump.
+- An anchor's program is away for so long that the clocks drift a minute apart.
+- An upgrade from 0.8, which kept no readings, unless the whole directory is on the anchor's machine. From 0.9.0, one in which every replica restarted since the anchor's last ticket, and too few other anchors are upgraded with it.
+
+An anchor that reaches only a minority of the replicas stops after 30 s, and goes on when they are back. One whose file of conflicts is damaged does not start.
+
+## What is left
+
+**A woken anchor works until its next round.** That was up to 15 s, and without end if it heard no replica. It is now a second and the round, or 30 s if most replicas are silent.
+It matters only if the directory never dropped the anchor: once dropped, it registers again only after a round. No round can close it, since the sleep can fall just after the answer, and leaves no trace on the machine.
+Asking the directory before every cell would, and [costs what a lease of no length does](what-no-node-can-mend.md). Watching the links was passed over: a hibernated guest behind a moved router sees no change.
+No real machine was hibernated.
+
+**Clocks that all stand still together** look like clocks that run. That covers a trial on one machine, and a site that is moved whole while every clock outside it reboots.
