@@ -10,10 +10,9 @@ use alibi_base::system::AtOffset;
 use alibi_base::{Peer, PublicKey};
 use alibi_directory::desk::AskInbox;
 use alibi_protocol::mail::{Answer, Ask, Failure, Held, ItemId, Label, MOST_SOUGHT, SPAN_BYTES, Search, Shelf};
-use alibi_protocol::upload::measure;
+use alibi_protocol::upload::{UploadId, measure};
 use alibi_rpc::Node;
-use futures_util::StreamExt;
-use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use futures_util::stream::FuturesUnordered;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -26,6 +25,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_GAP: Duration = Duration::from_millis(500);
 /// A parcel starts again if its instance fails and the next has an inbox of its own.
 const MOST_SETBACKS: usize = 3;
+/// Those that wait together at the inbox share one look at its stores.
+const LISTS_AT_ONCE: usize = 4;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Unreached {
@@ -61,11 +62,8 @@ impl Bureau {
     }
 
     pub async fn list_items(&self, ids: &[ItemId]) -> Result<Vec<Held>, Unreached> {
-        let mut held = Vec::new();
-        for some in ids.chunks(MOST_SOUGHT) {
-            held.extend(self.list(Search::Items(some.to_vec())).await?);
-        }
-        Ok(held)
+        let lists = Vec::from_iter(ids.chunks(MOST_SOUGHT).map(|some| self.list(Search::Items(some.to_vec()))));
+        stream::iter(lists).buffered(LISTS_AT_ONCE).try_concat().await
     }
 
     /// Returns once the parcel is in a majority of the stores, and on the endpoint's roll. With no file it is empty.
@@ -94,10 +92,13 @@ impl Bureau {
         }
     }
 
-    /// Reads those of these keys that say that they open the parcel for the holder.
-    pub async fn keys_to(&self, parcel: Held, holder: &PublicKey, keys: &[Held]) -> Result<Vec<Vec<u8>>, Unreached> {
-        let hers = keys.iter().filter(|key| parcel.is_opened_by(&key.label, holder));
-        try_join_all(Vec::from_iter(hers.map(|key| self.read(Ask::Read { file: key.file, offset: 0 })))).await
+    /// Whether it has removed this parcel, which it does not list, on purpose.
+    pub(crate) async fn has_removed(&self, parcel: UploadId) -> Result<bool, Unreached> {
+        match self.ask(Ask::Inspect(parcel)).await? {
+            Answer::Failed(Failure::Removed) => Ok(true),
+            Answer::Failed(Failure::NoCopy) | Answer::Inspected => Ok(false),
+            other => Err(other.into_failure().into()),
+        }
     }
 
     /// Returns as [`Self::put`] does.

@@ -1,6 +1,6 @@
 //! An editor's home, and her line to the network.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -96,6 +96,18 @@ impl Desk {
     /// One that cannot be read is made again by the next fetch, if a bureau still has the item.
     pub(crate) fn record(&self, id: ItemId) -> Option<Record> {
         twice::read(&self.data.join(format!("{id}.json"))).ok().flatten()
+    }
+
+    /// All that she has fetched, and why any record cannot be read.
+    pub(crate) fn items(&self) -> anyhow::Result<(BTreeMap<ItemId, Item>, Vec<anyhow::Error>)> {
+        let (mut items, mut unread) = (BTreeMap::new(), Vec::new());
+        for id in self.ids()? {
+            match twice::read::<Record>(&self.data.join(format!("{id}.json"))) {
+                Ok(record) => items.extend(record.map(|record| (id, record.item))),
+                Err(why) => unread.push(why.into()),
+            }
+        }
+        Ok((items, unread))
     }
 
     pub(crate) fn keep(&self, record: &Record) -> anyhow::Result<()> {

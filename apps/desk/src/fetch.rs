@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::{PublicKey, files};
-use alibi_log::deliveries::Delivery;
-use alibi_protocol::mail::{Failure, Held, ItemId, Kind, Label, Search, Shelf};
+use alibi_protocol::mail::custody::Custody;
+use alibi_protocol::mail::{ItemId, Kind, Label, Shelf};
 use alibi_records::roster::Role;
 use alibi_verify::Certificate;
 use anyhow::{Context, anyhow};
@@ -22,10 +22,12 @@ use crate::certify::Certifier;
 use crate::desk::{Connection, newsroom};
 use crate::folder::Folder;
 use crate::memory::{self, Memory};
+use crate::mending::Mender;
+use crate::spare::former_holdings;
 use crate::settled::{self, Settled};
 use crate::take::{Copies, Stored, Taken, Taker};
 use crate::under_way::{Left, UnderWay};
-use crate::{Absence, Absent, Desk, Facts, Item, Stranded, Unreached};
+use crate::{Absence, Absent, AtRisk, Desk, Facts, Holdings, Item, Risk, Stranded, missing};
 
 /// A short item is nearly all waiting, since the log asks the directory about each call. Each holds a few files open.
 const ITEMS_AT_ONCE: usize = 56;
@@ -40,6 +42,9 @@ pub struct Report {
     pub items: Vec<Fetched>,
     pub unfetched: Vec<Unfetched>,
     pub absent: Vec<Absent>,
+    pub at_risk: Vec<AtRisk>,
+    /// The items whose certificates fail, until she dismisses them.
+    pub flawed: Vec<ItemId>,
     /// How many items are sealed only to others. They are among the unfetched until she dismisses them.
     pub for_others: usize,
     /// What would let senders drop their copies, if only her key opens a story's items.
@@ -78,24 +83,21 @@ pub struct Unfetched {
 }
 
 impl Report {
+    fn note_mended(&mut self, id: ItemId, mended: anyhow::Result<Option<AtRisk>>) {
+        match mended {
+            Ok(at_risk) => self.at_risk.extend(at_risk),
+            Err(why) => self.troubles.push(why.context(format!("{id} may lack a second key"))),
+        }
+    }
+
+    /// A [last copy](Risk::LastCopy) is a trouble when it is first found. No later fetch could do more about it.
     pub fn is_whole(&self) -> bool {
         self.unfetched.is_empty()
             && self.troubles.is_empty()
+            && self.flawed.is_empty()
+            && self.at_risk.iter().all(|it| it.risk == Risk::LastCopy)
             && self.absent.iter().all(|it| it.absence != Absence::Missing)
     }
-}
-
-/// What the bureaus that answered have of her stories.
-#[derive(Default)]
-struct Stock {
-    copies: BTreeMap<ItemId, Copies>,
-    /// Editors' word that they have an item, after the bureau that keeps it.
-    fetched: BTreeSet<(String, Label)>,
-    /// Editors' signs that they have answered one.
-    answered: Vec<Held>,
-    silent: BTreeSet<String>,
-    /// Those that have an inbox, and answered.
-    listed: BTreeSet<String>,
 }
 
 impl Desk {
@@ -123,13 +125,15 @@ impl Desk {
 
     async fn fetch_over(
         &self,
-        connection: Connection,
+        mut connection: Connection,
         under_way: Option<UnderWay>,
         settled: &mut Settled,
         out: &Path,
         mut tell: impl FnMut(&Fetched),
     ) -> anyhow::Result<Report> {
         let mut report = Report::default();
+        let spare = self.count_spare(&mut connection).await.context("your spare does not count yet");
+        let spare = spare.map_err(|why| report.troubles.push(why)).unwrap_or_default();
         let Connection { shards, newsroom: known, bureaus } = &connection;
         let Role::Editor { stories, .. } = &known.editor.role else {
             anyhow::bail!(
@@ -153,24 +157,19 @@ impl Desk {
         if settled.begin(&self.network) {
             report.troubles.extend(self.mend_records().await.err());
         }
-        let mut stock = Stock::default();
-        let expected = Vec::from_iter(memory.delivered.keys().copied());
-        let listings = join_all(bureaus.iter().map(|bureau| list(bureau, stories.as_deref(), &expected))).await;
+        // A record that cannot be read is made again below, or its item is named.
+        let (had, _) = self.items()?;
+        let expected = Vec::from_iter(BTreeSet::from_iter(memory.delivered.keys().chain(had.keys()).copied()));
+        let stock = &Holdings::list(bureaus, stories.as_deref(), &expected).await;
         let listed_at = Instant::now();
-        for (bureau, listing) in bureaus.iter().zip(listings) {
-            report.troubles.extend(
-                stock
-                    .add(bureau, listing, &self.identity.public())
-                    .with_context(|| format!("cannot ask the bureau {}", bureau.name))
-                    .err(),
-            );
-        }
+        report.troubles.extend(stock.troubles());
 
-        let (taker, stock) = (&Taker::new(self, shards, out, under_way), &stock);
-        let mut wanted = Vec::from_iter(stock.copies.clone());
+        let (taker, mender) = (&Taker::new(self, shards, out, under_way), &Mender::new(self, shards, spare));
+        let mut wanted = Vec::from_iter(stock.ids().map(|id| (id, stock.copies(id, &self.identity.public()))));
         // An item that has left the stores may still lack its certificate.
-        let only_here = self.ids()?.into_iter().filter(|id| !stock.copies.contains_key(id) && taker.has(*id));
+        let only_here = self.ids()?.into_iter().filter(|id| !stock.has(*id) && taker.has(*id));
         wanted.extend(only_here.map(|id| (id, Copies::new())));
+        let mut unmended = BTreeMap::from_iter(had.iter().filter(|(id, _)| !taker.lacks(**id)));
         wanted.retain(|(id, copies)| {
             let is_confirmed =
                 |shelf| copies.is_empty() || stock.listed.iter().all(|at| stock.has_word(at, *id, shelf));
@@ -199,14 +198,22 @@ impl Desk {
                     Err(why) => (Err(why), None),
                 }
             };
-            let (confirmed, (word, stamp)) = tokio::join!(stock.confirm(&taken, &copies, bureaus), certify);
-            Ok::<_, ItemId>((id, confirmed, before, word, stamp, taken, folder))
+            let mend = async {
+                let Ok(Taken::Hers { item, is_new, .. }) = &taken else { return Ok(None) };
+                mender.mend(item, *is_new, stock).await
+            };
+            let (confirmed, mended, (word, stamp)) = tokio::join!(stock.confirm(&taken, &copies, bureaus), mend, certify);
+            Ok::<_, ItemId>((id, confirmed, mended, before, word, stamp, taken, folder))
         });
         let mut takes = stream::iter(Vec::from_iter(takes)).buffer_unordered(ITEMS_AT_ONCE);
         let (mut others, mut left) = (Vec::new(), Vec::new());
         while let Some(outcome) = takes.next().await {
             let outcome = outcome.map_err(|id| left.push(id));
-            let Ok((id, confirmed, before, word, stamp, taken, folder)) = outcome else { continue };
+            let Ok((id, confirmed, mended, before, word, stamp, taken, folder)) = outcome else { continue };
+            if stock.has(id) {
+                unmended.remove(&id);
+            }
+            report.note_mended(id, mended);
             if let (Ok(Some(word)), Some(stamp), Ok(Taken::Hers { fetched: Some(shelf), .. })) = (&word, stamp, &taken)
                 && word.is_final()
             {
@@ -240,27 +247,39 @@ impl Desk {
             }
         }
         drop(takes);
+        let (former, _) = former_holdings(&connection, had.values()).await;
+        report.troubles.extend(former.iter().flat_map(Holdings::troubles));
+        let mends = unmended.into_iter().filter_map(|(id, item)| {
+            let holdings = [stock].into_iter().chain(&former).find(|it| it.has(*id))?;
+            Some(async move { (*id, mender.mend(item, false, holdings).await) })
+        });
+        let mut mends = stream::iter(Vec::from_iter(mends)).buffer_unordered(ITEMS_AT_ONCE);
+        while let Some((id, mended)) = mends.next().await {
+            report.note_mended(id, mended);
+        }
         // A sign counts only for an item that she has.
-        let learned = self.learn_signs(&stock.answered, shards).await;
+        let learned = self.learn_signs(&stock.of_kind(Kind::Answered), shards).await;
         report.troubles.extend(learned.context("cannot learn which items other editors have answered").err());
         report.troubles.extend((!left.is_empty()).then(|| Left(left).into()));
         report.items.sort_by_key(|fetched| (fetched.item.written_ms, fetched.item.id));
 
-        report.absent = stock.absent(&memory, taker);
+        report.flawed = report.items.iter().filter(|it| it.flaw.is_some()).map(|it| it.item.id).collect();
+        let present = had.values().filter(|item| known.editor.edits(&item.story));
+        missing::find(stock, present, taker, &mut memory, &mut report).await;
+        report.at_risk.sort_by_key(|it| it.id);
         let noted = memory.note(self, &report, others).await;
         report.troubles.extend(noted.err());
         report.unfetched.retain(|it| !memory.dismissed.contains(&it.id));
         report.absent.retain(|it| !memory.dismissed.contains(&it.id));
+        report.at_risk.retain(|it| !memory.dismissed.contains(&it.id));
+        report.flawed.retain(|id| !memory.dismissed.contains(id));
         let renewed = async {
             let _turn = self.turn("replies.lock").await?;
-            self.renew_replies(out, &connection, &stock.silent, &mut report).await
+            self.renew_replies(out, &connection, &stock.silent.keys().cloned().collect(), &mut report).await
         }
         .await;
         report.troubles.extend(renewed.context("the bureaus may lack replies of yours").err());
-        let is_counted = self.count_spare(&connection).await.context("your spare does not count yet");
-        if !is_counted.map_err(|why| report.troubles.push(why)).unwrap_or(true) {
-            report.lone_key = self.lone_key_note(known);
-        }
+        report.lone_key = self.lone_key_note(known).map_err(|why| report.troubles.push(why)).unwrap_or_default();
         if !report.absent.is_empty() {
             let senders = BTreeSet::from_iter(report.absent.iter().map(|it| it.sender_key));
             let names =
@@ -271,48 +290,18 @@ impl Desk {
     }
 }
 
-/// A bureau's items of these stories, and then the keys to them and its word on which of those and of the `expected` were fetched or answered.
-async fn list(bureau: &Bureau, stories: Option<&[String]>, expected: &[ItemId]) -> Result<Vec<Held>, Unreached> {
-    let shelves = stories.map(|given| given.iter().map(|story| Shelf::of_story(story)).collect());
-    let mut held = bureau.list(Search::Stories(shelves)).await?;
-    let ids = BTreeSet::from_iter(held.iter().map(|it| it.label.id).chain(expected.iter().copied()));
-    let about = bureau.list_items(&Vec::from_iter(ids)).await?;
-    held.extend(about.into_iter().filter(|it| matches!(it.label.kind, Kind::Fetched | Kind::Key | Kind::Answered)));
-    Ok(held)
-}
-
-impl Stock {
-    fn add(
-        &mut self,
-        bureau: &Arc<Bureau>,
-        listing: Result<Vec<Held>, Unreached>,
-        own: &PublicKey,
-    ) -> Result<(), Unreached> {
-        if listing == Err(Failure::NoInbox.into()) {
-            return Ok(());
-        }
-        for held in listing.inspect_err(|_| _ = self.silent.insert(bureau.name.clone()))? {
-            match held.label.kind {
-                Kind::Fetched => _ = self.fetched.insert((bureau.name.clone(), held.label)),
-                Kind::Answered => self.answered.push(held),
-                Kind::Key => {
-                    let copies = self.copies.get_mut(&held.label.id).into_iter().flatten();
-                    let opened =
-                        copies.filter(|it| it.bureau.name == bureau.name && it.held.is_opened_by(&held.label, own));
-                    opened.for_each(|it| it.keys.push(held));
-                }
-                _ => {
-                    let copy = Stored { bureau: bureau.clone(), held, keys: Vec::new() };
-                    self.copies.entry(held.label.id).or_default().push(copy);
-                }
-            }
-        }
-        self.listed.insert(bureau.name.clone());
-        Ok(())
+impl Holdings {
+    fn copies(&self, id: ItemId, own: &PublicKey) -> Copies {
+        let copy = |(bureau, Custody { parcel, listed }): (&Arc<Bureau>, Custody)| {
+            let keys = listed.iter().filter(|key| parcel.is_opened_by(&key.label, own)).copied().collect();
+            Stored { bureau: bureau.clone(), held: parcel, keys }
+        };
+        self.parcels(id).map(copy).collect()
     }
 
     fn has_word(&self, bureau: &str, id: ItemId, shelf: Shelf) -> bool {
-        self.fetched.contains(&(bureau.into(), Label { kind: Kind::Fetched, id, shelf }))
+        let mut held = self.of(id).iter().filter(|filed| filed.bureau.name == bureau).flat_map(|filed| &filed.held);
+        held.any(|it| it.label == Label { kind: Kind::Fetched, id, shelf })
     }
 
     /// Leaves her word at every bureau that lacks it, since its sender may no longer be able to ask the item's own.
@@ -328,23 +317,5 @@ impl Stock {
             if copies.iter().any(|it| it.bureau.name == bureau.name) { put } else { Ok(()) }
         });
         join_all(puts).await.into_iter().collect()
-    }
-
-    /// A silent bureau's items stay as it last showed them.
-    fn absent(&self, memory: &Memory, taker: &Taker) -> Vec<Absent> {
-        let fetched = BTreeSet::from_iter(self.fetched.iter().map(|(_, label)| label.id));
-        let is_known = |id| self.copies.contains_key(id) || !taker.lacks(*id);
-        let absent = memory.delivered.iter().filter(|(id, _)| !is_known(id)).filter_map(|(id, delivery)| {
-            let absence = if self.silent.contains(&delivery.bureau) {
-                *memory.absent.get(id)?
-            } else if fetched.contains(id) || taker.desk.record(*id).is_some() {
-                Absence::FetchedBefore
-            } else {
-                Absence::Missing
-            };
-            let Delivery { sender: sender_key, story, bureau, day, .. } = delivery.clone();
-            Some(Absent { id: *id, story, sender: None, sender_key, bureau, day, absence })
-        });
-        absent.collect()
     }
 }

@@ -15,6 +15,7 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::desk::{read_json, write_json};
+use crate::marks::unless_gone;
 use crate::{Absence, Desk, Report, twice};
 
 const FILE: &str = "memory.json";
@@ -58,6 +59,12 @@ pub struct Memory {
     #[serde(default)]
     pub absent: BTreeMap<ItemId, Absence>,
     pub dismissed: BTreeSet<ItemId>,
+    /// The items that a bureau has removed on purpose.
+    #[serde(default)]
+    pub removed: BTreeSet<ItemId>,
+    /// Those of which she was told that she may have the last copy.
+    #[serde(default)]
+    pub last_copies: BTreeSet<ItemId>,
 }
 
 impl Memory {
@@ -65,6 +72,20 @@ impl Memory {
         let mut memory: Self = twice::read(&desk.data.join(FILE))?.unwrap_or_default();
         memory.dismissed.extend(alibi_parcel::ids_in(&desk.data, DISMISSED)?);
         Ok(memory)
+    }
+
+    pub fn dismissed(desk: &Desk) -> anyhow::Result<BTreeSet<ItemId>> {
+        Ok(Self::of(desk)?.dismissed)
+    }
+
+    /// Lets her dismiss these.
+    pub async fn note_troubled(desk: &Desk, ids: Vec<ItemId>) -> anyhow::Result<()> {
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let (_turn, mut memory) = (desk.turn(LOCK).await?, Self::of(desk)?);
+        memory.troubled.extend(ids);
+        memory.save(desk)
     }
 
     /// One that cannot be read is set aside, and she is told what that costs.
@@ -84,6 +105,15 @@ impl Memory {
         let before = std::mem::replace(self, Self::of(desk)?);
         self.troubled.retain(|id| !before.troubled.contains(id));
         self.troubled.extend(report.unfetched.iter().map(|it| it.id).chain(report.absent.iter().map(|it| it.id)));
+        self.troubled.extend(report.at_risk.iter().map(|it| it.id).chain(report.flawed.iter().copied()));
+        // She gave it up as lacking, which says nothing of what may become of it from now on.
+        for id in report.items.iter().filter(|it| it.is_new).map(|it| it.item.id) {
+            if self.dismissed.remove(&id) {
+                let path = desk.data.join(format!("{id}{DISMISSED}"));
+                unless_gone(std::fs::remove_file(&path)).with_context(|| path.display().to_string())?;
+            }
+        }
+        (self.removed, self.last_copies) = (before.removed, before.last_copies);
         self.absent.retain(|id, _| !before.absent.contains_key(id));
         self.absent.extend(report.absent.iter().map(|it| (it.id, it.absence)));
         self.others.extend(others);
@@ -151,7 +181,7 @@ impl Desk {
         by_shard.into_iter().map(|(id, bureaus)| (id, bureaus.into_values().collect())).collect()
     }
 
-    /// Has later fetches no longer fail for an item that is missing or does not open. It is still fetched if it can be.
+    /// Has later fetches no longer fail for an item that is missing, does not open, is at risk or has lost its proof. It is still fetched if it can be.
     ///
     /// With none `typed`, that is each which the last fetch failed for.
     pub async fn dismiss(&self, typed: &[String]) -> anyhow::Result<BTreeSet<ItemId>> {

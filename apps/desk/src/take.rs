@@ -9,6 +9,7 @@ use std::time::Duration;
 use alibi_base::Hash;
 use alibi_log::Shards;
 use alibi_parcel::{Draft, Parcel, Unopened, discard};
+use alibi_protocol::mail::custody::Custody;
 use alibi_protocol::mail::{Ask, Held, ItemId, Shelf};
 use alibi_protocol::upload::UploadId;
 use alibi_verify::Listing;
@@ -19,6 +20,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use crate::bureau::Bureau;
+use crate::keys::Keys;
 use crate::desk::{ABOUT, Record, write_json};
 use crate::entitlement::Entitlement;
 use crate::marks::unless_gone;
@@ -151,7 +153,7 @@ impl Taker {
         let (bureau, held) = (&copy.bureau, copy.held);
         let entitlement = self.entitlement.clone();
         tokio::spawn(async move { entitlement.renew().await });
-        let keys = bureau.keys_to(held, &self.desk.identity.public(), &copy.keys).await?;
+        let keys = self.desk.keys_to(bureau, Custody { parcel: held, listed: &copy.keys }).await;
         loop {
             let awaited = Some(self.about(held.label.id)).filter(|about| !about.exists());
             let remote = Remote::new(bureau.clone(), held, awaited.clone());
@@ -163,8 +165,8 @@ impl Taker {
         }
     }
 
-    fn unpack(&self, remote: Remote, held: Held, keys: &[Vec<u8>], bureau: String) -> anyhow::Result<Taken> {
-        let (mut parcel, id) = (Parcel::open_with(remote, &self.desk.identity, keys)?, held.label.id);
+    fn unpack(&self, remote: Remote, held: Held, keys: &Keys, bureau: String) -> anyhow::Result<Taken> {
+        let (mut parcel, id) = (keys.open(|keys| Parcel::open_with(remote, &self.desk.identity, keys))?, held.label.id);
         let ((heading, masthead), contents) =
             (parcel.cover().as_item(&held.label, &self.desk.network)?, &parcel.cover().contents);
         let item = Item {

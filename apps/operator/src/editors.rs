@@ -11,7 +11,7 @@ use anyhow::ensure;
 use crate::layout::check_persons_name;
 use crate::people::check_people;
 use crate::session::{Change, find};
-use crate::unfinished::Unfinished;
+use crate::unfinished::{Unfinished, is_unfinished, sync_folder};
 use crate::{Folder, Session};
 
 fn check_stories(stories: &Option<Vec<String>>) -> Result<(), BadInput> {
@@ -35,32 +35,40 @@ fn widened(spare: &Member, more: Option<&[String]>) -> Member {
 }
 
 impl Folder {
-    /// Is there for a spare that was made outside its editor's folder. The directory learns that only at her next fetch.
+    /// Release 0.9.0 left it for a spare that was made outside its editor's folder, which it enrolled as if it were inside.
     pub(crate) fn mark_of_signed_spare(&self, key: &PublicKey) -> PathBuf {
         self.home().path().join(format!("keys/spare-{key}"))
     }
 }
 
 impl Session {
-    /// Enrols an editor and her spare, and writes her home. `None` gives her every story.
-    pub async fn add_editor(&self, name: &str, stories: Option<Vec<String>>, out: &Path) -> anyhow::Result<()> {
+    /// Enrols an editor and her spare, and writes her home. `None` gives her every story. Returns whether that was still to do.
+    pub async fn add_editor(&self, name: &str, stories: Option<Vec<String>>, out: &Path) -> anyhow::Result<bool> {
         check_stories(&stories)?;
         check_persons_name(name)?;
         let (network, view) = self.present_keys().await?;
         check_people(&view.roster, &[name])?;
-        let (unfinished, home) = (Unfinished::begin(out)?, Home::new(out));
-        // An earlier try may have enrolled its keys.
+        let (home, operator) = (Home::new(out), self.folder.home().identity()?);
+        let is_hers = |key: Identity| {
+            view.roster.get(&key.public()).is_some_and(|it| it.name == name && it.role.stories() == Some(stories.as_deref()))
+        };
+        if !is_unfinished(out) && Identity::read(&home.identity_path()).is_ok_and(is_hers) {
+            return Ok(sync_folder(out).map(|()| false)?);
+        }
+        let (unfinished, (_, ledger)) = (Unfinished::begin(out)?, self.read_and_record().await?);
+        // An earlier try may have enrolled its keys, and they may have been revoked since.
         let key_at = |path: &Path| {
-            let key = Identity::read(path).unwrap_or_else(|_| Identity::generate());
-            key.write(path).map(|()| key.public())
+            let earlier = path.try_exists()?.then(|| Identity::read(path)).transpose()?;
+            let is_usable = |it: &Identity| view.roster.get(&it.public()).is_some() || !ledger.has_changed(&it.public());
+            let key = earlier.filter(is_usable).unwrap_or_else(Identity::generate);
+            anyhow::Ok(key.write(path).map(|()| key.public())?)
         };
         let (key, spare) = (key_at(&home.identity_path())?, key_at(&out.join(SPARE_FILE))?);
         files::write_toml(&home.network_path(), &network)?;
-        let operator = self.folder.home().identity()?;
         let editor = Member::editor(key, name.to_owned(), stories, &operator);
         let members = vec![Member::spare_of(&editor, spare, &operator), editor];
         self.order(|view| Ok((Change::enrol(members.clone()), check_people(&view.roster, &[name])?))).await?;
-        unfinished.finish()
+        unfinished.finish().map(|()| true)
     }
 
     /// Replaces the stories that an editor may read. Her spare keeps the earlier ones too, so that it can hand them over.
@@ -87,11 +95,11 @@ impl Session {
         .await
     }
 
-    /// Makes a key an editor's spare, in the place of any that she has. Returns it.
+    /// Makes a key an editor's spare, in the place of any that she has, and with the stories of her earlier ones.
     pub async fn sign_spare(&self, who: &str, key: PublicKey) -> anyhow::Result<Member> {
         let is_sound = key.point().is_some_and(|point| !point.is_weak());
         ensure!(is_sound, BadInput(format!("{key} is no key; `alibi desk spare` prints the command to run")));
-        let operator = self.folder.home().identity()?;
+        let (operator, (_, ledger)) = (self.folder.home().identity()?, self.read_and_record().await?);
         self.order(|view| {
             let mut editors = find(&view.roster, who)?;
             editors.retain(|member| matches!(member.role, Role::Editor { .. }));
@@ -105,8 +113,19 @@ impl Session {
                 return Ok((Change::default(), same.clone()));
             }
             ensure!(view.roster.get(&key).is_none(), BadInput(format!("{key} is already somebody else's key")));
-            files::write_durably(&self.folder.mark_of_signed_spare(&key), &[])?;
-            let spare = Member::spare_of(editor, key, &operator);
+            let revoked = self.folder.revoked(&view.roster)?;
+            ensure!(
+                !ledger.has_changed(&key) && revoked.iter().all(|it| it.key != key),
+                BadInput(format!("{key} was revoked; have her run `alibi desk spare` with a new folder"))
+            );
+            let hers = revoked.iter().filter(|it| it.as_spare().is_some_and(|spare| spare.editor == editor.key));
+            let stories = earlier.iter().copied().chain(hers).filter_map(|it| it.role.stories());
+            let mut spare = stories.fold(Member::spare_of(editor, key, &operator), |spare, more| widened(&spare, more));
+            // It was made in the place where she keeps it.
+            if let Role::Spare { is_apart, .. } = &mut spare.role {
+                *is_apart = true;
+            }
+            self.folder.note_revoked(earlier.iter().copied())?;
             let removed = earlier.iter().map(|it| it.key).collect();
             Ok((Change { enrolled: vec![spare.clone()], removed }, spare))
         })

@@ -5,6 +5,7 @@
 
 mod archive;
 mod backups;
+mod custody;
 mod editors;
 mod folder;
 mod history;
@@ -23,6 +24,7 @@ mod replicas;
 mod reporters;
 mod restoring;
 mod retention;
+mod revoked;
 mod session;
 mod siting;
 mod status;
@@ -32,12 +34,14 @@ mod surveys;
 mod unfinished;
 mod witnesses;
 
+pub use custody::Shortfalls;
 pub use folder::Folder;
 pub use keys::Changed;
 pub use layout::{Layout, resolve};
 pub use names::names_in;
 pub use nodes::init;
 pub use orders::reads_as_orders;
+pub use people::Revoked;
 pub use restoring::Restore;
 pub use retention::Retention;
 pub use session::Session;

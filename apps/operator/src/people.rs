@@ -5,11 +5,11 @@ use std::io;
 use std::mem::discriminant;
 
 use alibi_base::{BadInput, Identity, PublicKey};
-use alibi_directory::{Admin, Order};
+use alibi_directory::{Admin, Order, View};
 use alibi_protocol::{Contacts, Invitation};
 use alibi_records::receipts::story_key;
 use alibi_records::registration::Standing;
-use alibi_records::roster::{Member, Role, Roster, names_key};
+use alibi_records::roster::{Member, Role, Roster, is_called, names_key};
 use alibi_records::snapshot::Entry;
 use anyhow::{bail, ensure};
 
@@ -27,9 +27,20 @@ pub(crate) fn check_people(roster: &Roster, names: &[&str]) -> Result<(), BadInp
     taken.map_or(Ok(()), |name| Err(BadInput(format!("{name:?} is the name of a node; give her another"))))
 }
 
-/// Those whom `revoke` means.
-fn revocable(roster: &Roster, who: &str) -> anyhow::Result<Vec<Member>> {
-    let members = find(roster, who)?;
+/// What `revoke` has done.
+pub struct Revoked {
+    pub members: Vec<Member>,
+    /// An earlier order had revoked them.
+    pub is_repeated: bool,
+    /// The editors' spares that had not left their folders. Those only lose their stories, since a restore may have lost the
+    /// word that one has left, and it may be the last key to some items.
+    pub emptied: Vec<Member>,
+    /// The spares of the same name whose editors are present.
+    pub spared: Vec<Member>,
+}
+
+/// Those of these members whom `revoke` means.
+fn revocable(members: Vec<Member>, who: &str) -> anyhow::Result<Vec<Member>> {
     let replica = members.iter().any(|member| matches!(member.role, Role::Log { .. }));
     ensure!(!replica, BadInput(format!("{who:?} is a log replica: use `remove-replica`")));
     let mixed = members.iter().any(|member| member.role.is_node() != members[0].role.is_node());
@@ -79,11 +90,33 @@ impl Session {
 
     /// Takes every member of that name out of the directory. Their circuits end, and their receipts stay.
     ///
-    /// Also returns the editors' spares that had not left their folders. Those only lose their stories, since a restore may
-    /// have lost the word that one has left, and it may be the last key to some items.
-    pub async fn revoke(&self, who: &str) -> anyhow::Result<(Vec<Member>, Vec<Member>)> {
-        let revoked = self.order_about(Some(who), |view| {
-            let members = revocable(&view.roster, who)?;
+    /// An editor who is enrolled again has two spares of one name. The name then means the earlier one.
+    pub async fn revoke(&self, who: &str) -> anyhow::Result<Revoked> {
+        let revoked = self.order_about(Some(who), |View { roster, .. }| {
+            let earlier = || {
+                let is_called = is_called(who);
+                anyhow::Ok(Vec::from_iter(self.folder.revoked(roster)?.into_iter().filter(|it| is_called(&it.key, &it.name))))
+            };
+            let mut members = match find(roster, who) {
+                Ok(found) => revocable(found, who)?,
+                Err(nobody) => {
+                    let members = Some(earlier()?).filter(|it| !it.is_empty()).ok_or(nobody)?;
+                    let repeated = Revoked { members, is_repeated: true, emptied: Vec::new(), spared: Vec::new() };
+                    return Ok((Change::default(), repeated));
+                }
+            };
+            let has_editor = |member: &Member| member.as_spare().map(|spare| roster.get(&spare.editor).is_some());
+            let is_orphaned = |member: &Member| has_editor(member) == Some(false);
+            let has_orphan = members.iter().any(is_orphaned);
+            let spared = Vec::from_iter(members.extract_if(.., |it| has_orphan && has_editor(it) == Some(true)));
+            if let Some(Member { key, .. }) = members.iter().find(|it| has_editor(it) == Some(true) && !names_key(who, &it.key)) {
+                ensure!(
+                    !earlier()?.iter().any(is_orphaned),
+                    BadInput(format!(
+                        "the earlier spare of that name is already revoked. To revoke her present one too, run `alibi admin revoke {key}`"
+                    ))
+                );
+            }
             let removed = Vec::from_iter(members.iter().map(|member| member.key));
             let in_her_folder = |member: &Member| {
                 let mut spare = member.as_spare().filter(|it| removed.contains(&it.editor)).map(|_| member.clone())?;
@@ -91,12 +124,13 @@ impl Session {
                 *stories = Some(Vec::new());
                 Some(spare).filter(|it| !self.folder.mark_of_signed_spare(&it.key).exists())
             };
-            let spares = Vec::from_iter(view.roster.members().filter_map(in_her_folder));
-            Ok((Change { enrolled: spares.clone(), removed }, (members, spares)))
+            let emptied = Vec::from_iter(roster.members().filter_map(in_her_folder));
+            self.folder.note_revoked(&members)?;
+            Ok((Change { enrolled: emptied.clone(), removed }, Revoked { members, is_repeated: false, emptied, spared }))
         });
         let revoked = revoked.await;
         // This retires a node's home, also if an earlier try removed the node.
-        if revoked.as_ref().map_or_else(|why| why.is::<BadInput>(), |(members, _)| members[0].role.is_node()) {
+        if revoked.as_ref().map_or_else(|why| why.is::<BadInput>(), |it| it.members.iter().any(|it| it.role.is_node())) {
             self.folder.lock()?;
         }
         revoked

@@ -20,6 +20,8 @@ use super::tray::{self, TrayArgs};
 
 const PROOF_ENDS: &str = "The proof ends at the bureau. Between there and this machine everything is sealed, but nothing proves which way it goes.";
 
+const AGAIN: &str = "run this again, or give up an item with `alibi desk dismiss`";
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Fetch, read and search your stories' sealed items, and write to their senders
@@ -85,7 +87,7 @@ pub enum Task {
         #[arg(value_name = "DIR")]
         item: PathBuf,
     },
-    /// Have `fetch` no longer fail for an item that is missing or does not open
+    /// Have `fetch` no longer fail for an item that is missing, does not open, is at risk or has a failed certificate
     Dismiss {
         #[command(flatten)]
         editor: EditorArgs,
@@ -209,13 +211,13 @@ fn tell_replied(desk: &Desk, replied: Replied) -> anyhow::Result<()> {
 
 async fn move_spare(editor: &EditorArgs, out: &Path) -> anyhow::Result<()> {
     let desk = editor.open()?.0;
-    let Apart { key, is_signed } = desk.move_spare(out).await?;
+    let Apart { key, is_signed, unreached, troubles } = desk.move_spare(out).await?;
     println!(
         "Your spare is in {}, and nowhere in your own folder. Keep it offline, away from this machine.",
         out.display()
     );
     if !is_signed {
-        println!("It is a new key. It counts from your first fetch after the operator has run:");
+        println!("It is a new key. It counts once the operator has run:");
         println!("  {}", desk.signing_command(&key));
     }
     if drive_of(out)? == drive_of(&editor.home)? {
@@ -223,15 +225,25 @@ async fn move_spare(editor: &EditorArgs, out: &Path) -> anyhow::Result<()> {
             "That folder is on the same disk as your own. Move it off now: senders drop their copies once it counts."
         );
     }
+    for story in unreached {
+        let order = format!("alibi admin stories {key:.16} --story {story:?}");
+        eprintln!("{}", plain(&format!("It gets the items of {story:?} at your first fetch after the operator has also run `{order}`.")));
+    }
+    troubles.iter().for_each(|why| eprintln!("alibi: {why:#}"));
+    anyhow::ensure!(troubles.is_empty(), "it may not open every item yet; {AGAIN}");
     Ok(())
 }
 
 async fn hand_over(editor: &EditorArgs, story: &str) -> anyhow::Result<()> {
-    let (names, Handed { items, closed, troubles }) = editor.open()?.0.hand_over(story).await?;
+    let (names, Handed { items, closed, lacking, has_one_key, troubles }) = editor.open()?.0.hand_over(story).await?;
     println!("Items of {story:?} that are handed over to {}: {}", plain(&names.join(", ")), items.len());
     closed.iter().for_each(|id| println!("{id}  This key cannot open it, and so cannot hand it over."));
+    lacking.iter().for_each(|(id, why)| println!("{id}  NOT HANDED OVER. {why}."));
+    if has_one_key {
+        eprintln!("Without you and your spare, the story has only one key. Have its editor run `alibi desk spare`.");
+    }
     troubles.iter().for_each(|why| eprintln!("alibi: {why:#}"));
-    anyhow::ensure!(troubles.is_empty(), "not every item is handed over; run this again");
+    anyhow::ensure!(troubles.is_empty() && lacking.is_empty(), "not every item is handed over; {AGAIN}");
     Ok(())
 }
 
@@ -279,6 +291,7 @@ async fn fetch(editor: &EditorArgs, out: &Path, json: bool) -> anyhow::Result<()
         changed.for_each(|fetched| println!("{}", in_words(fetched)));
         report.absent.iter().for_each(|absent| println!("{}", absence_in_words(absent)));
         report.unfetched.iter().for_each(|it| println!("{}  NOT FETCHED {}", it.id, plain(&format!("{:#}", it.why))));
+        report.at_risk.iter().for_each(|it| println!("{}  AT RISK  {}", it.id, plain(&format!("{:?}: {}", it.story, it.risk))));
         for (id, why) in &report.stranded {
             println!("{id}  If she has not fetched your reply, she never will: {why}");
         }
@@ -290,14 +303,14 @@ async fn fetch(editor: &EditorArgs, out: &Path, json: bool) -> anyhow::Result<()
     report.troubles.iter().for_each(|why| eprintln!("alibi: {why:#}"));
     if report.absent.iter().any(|absent| absent.absence == Absence::Missing) {
         eprintln!(
-            "A missing item comes again when its sender's outbox next runs, unless another editor had fetched it. \
+            "A missing item comes again when its sender's outbox next runs, unless another editor had fetched it: ask her. \
              `alibi desk dismiss ITEM` gives one up."
         );
     }
-    if !report.unfetched.is_empty() {
-        eprintln!("`alibi desk dismiss ITEM` gives up an item that is not fetched, and `--all` gives up each.");
+    if !(report.unfetched.is_empty() && report.at_risk.is_empty() && report.flawed.is_empty()) {
+        eprintln!("`alibi desk dismiss ITEM` gives up an item that is not fetched, is at risk or FAILS, and `--all` gives up each.");
     }
-    anyhow::ensure!(report.is_whole(), "you may not have every item");
+    anyhow::ensure!(report.is_whole(), "you may not have every item, or one is at risk or has lost its proof");
     Ok(())
 }
 
@@ -315,7 +328,7 @@ fn absence_in_words(Absent { id, story, sender, sender_key, bureau, day, absence
     let sender = sender.clone().unwrap_or_else(|| format!("the former reporter {sender_key:.12}"));
     let (word, fate) = match absence {
         Absence::Missing => ("MISSING", "no store has it"),
-        Absence::FetchedBefore => ("gone", "it has left the stores since an editor fetched it"),
+        Absence::FetchedBefore => ("gone", "the bureau has removed it since an editor fetched it"),
     };
     plain(&format!(
         "{id}  {word}  from {sender}  {story:?}: the log shows it as delivered to {bureau} on {day}, and {fate}"
@@ -329,6 +342,7 @@ fn in_json(report: &Report) -> serde_json::Value {
         "items": report.items,
         "absent": report.absent,
         "unfetched": Vec::from_iter(unfetched),
+        "at_risk": report.at_risk,
         "for_others": report.for_others,
         "lone_key": report.lone_key,
         "stranded_replies": report.stranded,

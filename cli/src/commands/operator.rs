@@ -306,14 +306,20 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
             session(folder)?.invite(name.as_deref().as_slice(), print).await?
         }
         Action::AddEditor { name, stories, out } => {
-            session(folder)?.add_editor(&name, stories.story, &out).await?;
+            if !session(folder)?.add_editor(&name, stories.story, &out).await? {
+                println!("That is already done.");
+            }
             println!(
                 "Hand the folder {} to {name}: it is her --home for `alibi desk` and `alibi audit`.",
                 out.display()
             );
             println!("Keep no copy of it. Have her move its spare key to another disk, with `alibi desk spare`.");
         }
-        Action::Stories { name, stories } => session(folder)?.set_stories(&name, stories.story).await?,
+        Action::Stories { name, stories } => {
+            let session = session(folder)?;
+            session.set_stories(&name, stories.story).await?;
+            warn_of_items(&session).await;
+        }
         Action::SignEditors => {
             for editor in session(folder)?.sign_editors().await? {
                 println!("Signed {}  {}: {}", editor.key, editor.name, describe(&editor.role));
@@ -321,8 +327,10 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
             println!("Every editor's key is signed.");
         }
         Action::SignSpare { name, key } => {
-            let spare = session(folder)?.sign_spare(&name, key).await?;
-            println!("Signed {}  {}. It counts from her next `alibi desk fetch`.", spare.key, spare.name);
+            let session = session(folder)?;
+            let spare = session.sign_spare(&name, key).await?;
+            println!("Signed {}  {}.", spare.key, spare.name);
+            warn_of_items(&session).await;
         }
         Action::Members => {
             let members = session(folder)?.members().await?.into_iter();
@@ -335,15 +343,23 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
             println!("The directory admits its members. `alibi status` names any anchor that needs a survey.");
         }
         Action::Revoke { who } => {
-            let (members, spares) = session(folder)?.revoke(&who).await?;
-            for member in members {
-                println!("Revoked {}: {}", member.name, describe(&member.role));
+            let session = session(folder)?;
+            let alibi_operator::Revoked { members, is_repeated, emptied, spared } = session.revoke(&who).await?;
+            for member in &members {
+                let done = if is_repeated { "Already revoked" } else { "Revoked" };
+                println!("{done} {}: {}", member.name, describe(&member.role));
             }
-            for (name, key) in spares.iter().map(|spare| (&spare.name, spare.key)) {
+            for spare in spared {
+                println!("Her present spare stays. To revoke that too, run `alibi admin revoke {}`.", spare.key);
+            }
+            for (name, key) in emptied.iter().map(|spare| (&spare.name, spare.key)) {
                 println!(
                     "{name} has lost its stories, since it was still in her folder. If it has left that after all, give it \
                      each again with `alibi admin stories {key} --story STORY`."
                 );
+            }
+            if members.iter().any(|member| member.role.stories().is_some()) {
+                warn_of_items(&session).await;
             }
         }
         Action::Relays => {
@@ -498,6 +514,13 @@ fn to_start(homes: &[Home]) {
         "Copy each of these folders into /var/lib/alibi on its host, `chown -R alibi` it, and give it a unit with `alibi service`:"
     );
     homes.iter().for_each(|home| println!("  {}", home.path().display()));
+}
+
+/// The order stands, and `status` fails until these are mended.
+async fn warn_of_items(session: &Session) {
+    let alibi_operator::Shortfalls { problems, notes } = session.shortfalls().await;
+    problems.iter().for_each(|(subject, why)| eprintln!("Warning: {subject}: {why}."));
+    notes.iter().for_each(|note| eprintln!("Note: {note}."));
 }
 
 fn describe(role: &Role) -> String {

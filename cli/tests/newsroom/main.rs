@@ -30,6 +30,7 @@ mod removing;
 mod renaming;
 mod reporter_page;
 mod round;
+mod staffing;
 mod stopping;
 mod tray;
 mod verifying;

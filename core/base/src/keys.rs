@@ -76,6 +76,11 @@ impl Identity {
     pub fn x25519(&self) -> [u8; 32] {
         self.key.to_scalar_bytes()
     }
+
+    /// A secret that only the holders of these two keys can work out, unless the other is no sound key.
+    pub fn shared_with(&self, other: &PublicKey) -> [u8; 32] {
+        other.point().map_or([0; 32], |it| it.to_montgomery().mul_clamped(self.x25519()).to_bytes())
+    }
 }
 
 impl std::fmt::Debug for Identity {

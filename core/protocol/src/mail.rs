@@ -3,6 +3,7 @@
 //! A parcel is an ordinary file of the inbox, whose name is its [`Label`]. So stores, refills, backups and the roll keep it
 //! like any other. A connection starts with a mark each way, and then carries asks one way and their answers the other.
 
+pub mod custody;
 pub mod lock;
 
 use std::collections::BTreeSet;

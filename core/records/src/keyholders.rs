@@ -37,6 +37,13 @@ pub struct Keyholders {
     pub successions: Vec<Succession>,
 }
 
+/// The enrolled keys that count towards an item's two: editors', with their names, and spares that have left home.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keepers {
+    pub editors: Vec<(PublicKey, String)>,
+    pub spares: Vec<PublicKey>,
+}
+
 /// The directory's word to one reporter on a story's keys. Only its masthead goes into an item.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Keyring {
@@ -107,11 +114,38 @@ impl Keyholders {
         self.editors.iter().map(|card| card.key).chain(self.spares.iter().map(|spare| spare.key)).collect()
     }
 
-    /// Whether two of those that `open` something are kept apart: two editors', or an editor's and a spare that has left
-    /// its home. Keys of one name count once, since one of them is often that of a lost machine.
+    pub fn keepers(&self) -> Keepers {
+        Keepers {
+            editors: self.editors.iter().map(|card| (card.key, card.name.clone())).collect(),
+            spares: self.spares.iter().filter(|spare| spare.is_apart).map(|spare| spare.key).collect(),
+        }
+    }
+
+    /// Whether those that `open` something are kept in two [places](Keepers::places).
     pub fn are_two(&self, open: impl Fn(&PublicKey) -> bool) -> bool {
-        let people = BTreeSet::from_iter(self.editors.iter().filter(|it| open(&it.key)).map(|it| story_key(&it.name)));
-        people.len() > usize::from(!self.spares.iter().any(|spare| spare.is_apart && open(&spare.key)))
+        self.keepers().places(open) > 1
+    }
+}
+
+impl Keepers {
+    /// All who can reach a story's locks: its editors, the spares that have it, and those spares' editors.
+    pub fn of(roster: &Roster, is_story: impl Fn(&str) -> bool) -> Self {
+        let has_story = |it: &&Member| it.role.stories().is_some_and(|all| all.is_none_or(|all| all.iter().any(|it| is_story(it))));
+        let (mut editors, mut spares) = (BTreeMap::new(), Vec::new());
+        for member in roster.members().filter(has_story) {
+            let editor = member.as_spare().map_or(Some(member), |spare| roster.get(&spare.editor));
+            editors.extend(editor.map(|it| (it.key, it.name.clone())));
+            spares.extend(member.as_spare().filter(|spare| spare.is_apart).map(|spare| spare.key));
+        }
+        Self { editors: editors.into_iter().collect(), spares }
+    }
+
+    /// In how many places those that `open` something are kept, up to two. Editors of one name count once, since one of
+    /// their keys is often that of a lost machine.
+    pub fn places(&self, open: impl Fn(&PublicKey) -> bool) -> usize {
+        let mut people = self.editors.iter().filter(|(key, _)| open(key)).map(|(_, name)| story_key(name));
+        let people = people.next().map_or(0, |first| 1 + usize::from(people.any(|other| other != first)));
+        people + self.spares.iter().filter(|key| open(key)).take(2 - people).count()
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use alibi_base::PublicKey;
 use alibi_protocol::mail::{Answer, Ask, Failure, MAX_ANSWER_BYTES, MAX_ASK_BYTES};
-use alibi_records::keyholders::{Keyholders, Keyring, Spare};
+use alibi_records::keyholders::{Keepers, Keyholders, Keyring, Spare};
 use alibi_records::receipts::same_story;
 use alibi_records::roster::{Member, Role, Roster};
 use alibi_records::succession::Succession;
@@ -42,10 +42,44 @@ impl Call for GetKeyholders {
 
 impl GetKeyholders {
     pub(crate) fn answer(self, roster: &Roster, caller: &PublicKey) -> Option<Keyholders> {
-        let stories = roster.role(caller)?.stories()?;
-        let is_hers = stories.is_none_or(|all| all.iter().any(|story| same_story(story, &self.0)));
-        is_hers.then(|| Keyholders::of(roster, &self.0))
+        has_story(roster.role(caller)?, &self.0).then(|| Keyholders::of(roster, &self.0))
     }
+}
+
+fn has_story(role: &Role, story: &str) -> bool {
+    role.stories().is_some_and(|all| all.is_none_or(|all| all.iter().any(|it| same_story(it, story))))
+}
+
+/// The roles by which a key may ask: its own, and for an editor her spare's, which she keeps.
+pub(crate) fn roles_of(roster: &Roster, caller: &PublicKey) -> Vec<Role> {
+    let keys = [*caller].into_iter().chain(spare_of(roster, caller).map(|spare| spare.key));
+    keys.filter_map(|key| roster.role(&key).cloned()).collect()
+}
+
+/// From any who can reach a story's locks. The reply is `None` for any other.
+#[derive(Serialize, Deserialize)]
+pub struct GetKeepers(pub String);
+
+impl Call for GetKeepers {
+    const NAME: &'static str = "directory.keepers";
+    const MAX_REPLY: usize = 8 << 20;
+    type Reply = Result<Option<Keepers>, Unavailable>;
+}
+
+impl GetKeepers {
+    pub(crate) fn answer(self, roster: &Roster, caller: &PublicKey) -> Option<Keepers> {
+        let may_ask = roles_of(roster, caller).iter().any(|role| has_story(role, &self.0));
+        may_ask.then(|| Keepers::of(roster, |story| same_story(story, &self.0)))
+    }
+}
+
+/// From an editor or the operator: whether this key was enrolled, and is no longer.
+#[derive(Serialize, Deserialize)]
+pub struct WasRevoked(pub PublicKey);
+
+impl Call for WasRevoked {
+    const NAME: &'static str = "directory.was-revoked";
+    type Reply = Result<bool, Unavailable>;
 }
 
 /// From an editor: this spare of hers has left her home. The reply says whether it is her spare.
@@ -127,13 +161,16 @@ impl AskInbox {
     /// Enough for an inbox to read the largest parcel through, and copy it to its other stores.
     pub const TIMEOUT: Duration = Duration::from_secs(900);
 
-    /// The endpoint takes a replica's word that the ask is allowed.
-    pub(crate) async fn pass_on(self, node: Node, caller: Option<Role>) -> <Self as Call>::Reply {
-        let is_allowed = match caller {
-            Some(Role::Editor { stories, .. }) => self.ask.is_for_editor_of(stories.as_deref()),
-            Some(Role::Spare { stories, .. }) => self.ask.is_for_spare_of(stories.as_deref()),
+    pub(crate) fn is_for(&self, role: &Role) -> bool {
+        match role {
+            Role::Editor { stories, .. } => self.ask.is_for_editor_of(stories.as_deref()),
+            Role::Spare { stories, .. } => self.ask.is_for_spare_of(stories.as_deref()),
             _ => false,
-        };
+        }
+    }
+
+    /// The endpoint takes a replica's word that the ask is allowed.
+    pub(crate) async fn pass_on(self, node: Node, is_allowed: bool) -> <Self as Call>::Reply {
         if !is_allowed {
             return Ok(Some(Answer::Failed(Failure::NotYours)));
         }

@@ -37,6 +37,11 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    /// Whether an order has removed, changed or banned this key.
+    pub fn has_changed(&self, key: &PublicKey) -> bool {
+        self.last_about.contains_key(key)
+    }
+
     /// Whether to carry the order out. One that is refused once is refused for good.
     pub(crate) fn admit(&mut self, order: &Order, roster: &Roster, reporters: &Table) -> bool {
         let is_member = |key| roster.get(key).is_some() || reporters.get(key).is_some();

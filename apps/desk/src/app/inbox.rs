@@ -13,11 +13,12 @@ use crate::memory::SetAside;
 use crate::settled::Settled;
 use crate::under_way::{Left, UnderWay};
 use crate::watch::unix_ms;
-use crate::{Absent, Desk, Fetched, Report, Stranded};
+use crate::{Absent, Desk, Fetched, Report, Risk, Stranded};
 
 /// A sender who was cut off tells the log of no delivery, and a store that loses an item tells nobody.
 const FETCH_EVERY: Duration = Duration::from_secs(30);
 const RETRY_AFTER: Duration = Duration::from_secs(5);
+const MOST_NAMED: usize = 5;
 
 pub struct Inbox {
     desk: Desk,
@@ -82,11 +83,17 @@ impl List {
 
     fn take(&mut self, report: anyhow::Result<Report>) {
         (self.is_fetching, self.changes) = (false, self.changes + 1);
-        let Report { unfetched, absent, lone_key, stranded, troubles, .. } = match report {
+        let Report { unfetched, absent, at_risk, lone_key, stranded, troubles, .. } = match report {
             Ok(report) => report,
             Err(why) => return self.troubles = self.set_aside.iter().cloned().chain([format!("{why:#}")]).collect(),
         };
-        (self.absent, self.lone_key, self.stranded) = (absent, lone_key, stranded);
+        let risks = [Risk::LastCopy, Risk::OneKey].into_iter().filter_map(|risk| {
+            let ids = Vec::from_iter(at_risk.iter().filter(|it| it.risk == risk).map(|it| format!("{:.8}", it.id)));
+            let named = ids[..ids.len().min(MOST_NAMED)].join(", ");
+            (!ids.is_empty()).then(|| format!("Items AT RISK: {}, such as {named}. Of each: {risk}.", ids.len()))
+        });
+        let notes = Some(Vec::from_iter(risks.chain(lone_key)).join(" ")).filter(|it| !it.is_empty());
+        (self.absent, self.lone_key, self.stranded) = (absent, notes, stranded);
         self.unfetched = unfetched.into_iter().map(|it| (it.id, format!("{:#}", it.why))).collect();
         if let Some(why) = troubles.iter().find(|why| why.is::<SetAside>()) {
             tracing::warn!("{why}");

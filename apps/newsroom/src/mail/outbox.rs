@@ -417,6 +417,7 @@ impl<'a> Outbox<'a> {
             }
             let news = match (standing.fetched.contains(&item.id), standing.opens.get(&item.id)) {
                 (true, Some(Opens::TwoKeys)) => News::Fetched,
+                (true, Some(Opens::Unfetched)) => News::Kept(Keeping::Unfetched),
                 (true, Some(Opens::OneKey | Opens::Nobody)) => News::Kept(Keeping::OneKey),
                 (true, _) if standing.is_another => News::Kept(Keeping::Unconfirmed),
                 (true, None) if standing.removed.contains(&item.id) => News::Kept(Keeping::Removed),
@@ -517,10 +518,9 @@ impl<'a> Outbox<'a> {
             if !editors.contains_key(&item.story) {
                 editors.insert(&item.story, masthead(line, self.reporter, &item.story).await?.holders);
             }
-            let (folder, labels) =
-                (self.folder.join(item.id.to_string()), Vec::from_iter(held.iter().map(|it| it.label)));
+            let folder = self.folder.join(item.id.to_string());
             let stored = Stored { item, parcel, folder: &folder, reporter: self.reporter };
-            standing.opens.insert(item.id, stored.hand_over(line, &editors[&item.story], &labels).await);
+            standing.opens.insert(item.id, stored.hand_over(line, &editors[&item.story], held).await);
         }
         Ok(standing)
     }

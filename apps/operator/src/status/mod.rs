@@ -142,7 +142,7 @@ impl Session {
         );
         notes.extend(Some(in_words(&view.roster.stories_with_one_key())).filter(|it| !it.is_empty()).map(|stories| {
             format!(
-                "only one key opens the items of {stories}, so their senders keep their copies: have the editor run \
+                "only one key opens the items of {stories}, so the senders of new ones keep a copy: have the editor run \
                  `alibi desk spare`, or give the story a second editor"
             )
         }));
@@ -166,6 +166,10 @@ impl Session {
                 false => notes.push(format!("{name}: {advice}")),
             }
         }
-        Ok(Status { problems, notes, groups, bureaus: bureaus?, listing: Some(listing?), ..Status::default() })
+        let bureaus = bureaus?;
+        let shortfalls = self.shortfalls_at(&view.roster, bureaus.iter().filter_map(Instance::with_inbox)).await;
+        problems.extend(shortfalls.problems.iter().map(|(subject, why)| Cause::ItemsAtRisk.of(subject, why)));
+        notes.extend(shortfalls.notes);
+        Ok(Status { problems, notes, groups, bureaus, listing: Some(listing?), ..Status::default() })
     }
 }

@@ -55,6 +55,7 @@ pub enum Cause {
     StoreNotWhole,
     ItemsLost,
     ItemsUnknown,
+    ItemsAtRisk,
     NobodyCanSend,
 }
 

@@ -20,7 +20,7 @@ pub const MAX_KEY_BYTES: u64 = 512;
 const LAST_LINE_BYTES: usize = 49;
 /// It follows the header, and age reads it before it tries any key.
 const NONCE_BYTES: usize = 16;
-const HALF: usize = size_of::<Shelf>() / 2;
+pub(super) const HALF: usize = size_of::<Shelf>() / 2;
 
 /// Where the cover lies in a parcel of this size, and its hash.
 pub fn cover_by(trailer: &[u8; TRAILER_BYTES], size: u64) -> Option<(Range<u64>, Hash)> {
@@ -50,7 +50,7 @@ impl Held {
         (key.kind, key.id) == (Kind::Key, self.label.id) && key.shelf.0[..HALF] == self.holders_half(holder)[..HALF]
     }
 
-    fn holders_half(&self, holder: &PublicKey) -> [u8; 16] {
+    pub(super) fn holders_half(&self, holder: &PublicKey) -> [u8; 16] {
         short_hash("alibi key's holder 1", &(self.file, holder))
     }
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use alibi_base::Hash;
 use alibi_protocol::mail::lock::{TRAILER_BYTES, cover_by, lock_of};
 use alibi_protocol::mail::{Failure, Held, Label, SPAN_BYTES};
-use alibi_protocol::upload::UploadId;
+use alibi_protocol::upload::{Manifest, UploadId};
 use parking_lot::Mutex;
 
 use super::listing::{Known, Lister, Listing, Parcel};
@@ -81,16 +81,19 @@ impl Parcels {
         self.stores.was_removed(Name::of_file(file))
     }
 
-    /// The reader checks the bytes, by the parcel's seal.
+    /// The reader checks a long parcel by its seal. She could not tell a damaged key from one that is not hers, so a
+    /// parcel that fits one span is checked here.
     pub fn read(&self, file: UploadId, offset: u64, may_read: impl Fn(&Label) -> bool) -> Result<Vec<u8>, Failure> {
-        self.read_any(file, may_read, move |size, span| {
-            span(offset.min(size)..offset.saturating_add(SPAN_BYTES).min(size))
+        self.read_any(file, may_read, move |&Manifest { size, sha256, .. }, span| {
+            let bytes = span(offset.min(size)..offset.saturating_add(SPAN_BYTES).min(size))?;
+            let is_damaged = offset == 0 && size <= SPAN_BYTES && Hash::of_parts(&[&bytes]) != sha256;
+            if is_damaged { Err(io::ErrorKind::InvalidData.into()) } else { Ok(bytes) }
         })
     }
 
     /// Its reader could not tell a damaged lock from somebody else's, so the whole cover is checked here.
     pub fn read_lock(&self, file: UploadId, may_read: impl Fn(&Label) -> bool) -> Result<Vec<u8>, Failure> {
-        self.read_any(file, may_read, |size, span| {
+        self.read_any(file, may_read, |&Manifest { size, .. }, span| {
             let trailer = span(size.saturating_sub(TRAILER_BYTES as u64)..size)?.try_into().ok();
             let (place, hash) = trailer.and_then(|it| cover_by(&it, size)).ok_or(io::ErrorKind::InvalidData)?;
             let cover = span(place)?;
@@ -99,12 +102,12 @@ impl Parcels {
         })
     }
 
-    /// Gives `read` the size of one copy after another, and a way to read it.
+    /// Gives `read` the manifest of one copy after another, and a way to read it.
     fn read_any(
         &self,
         file: UploadId,
         may_read: impl Fn(&Label) -> bool,
-        read: impl Fn(u64, &dyn Fn(Range<u64>) -> io::Result<Vec<u8>>) -> io::Result<Vec<u8>> + Copy + Send + Sync + 'static,
+        read: impl Fn(&Manifest, &dyn Fn(Range<u64>) -> io::Result<Vec<u8>>) -> io::Result<Vec<u8>> + Copy + Send + Sync + 'static,
     ) -> Result<Vec<u8>, Failure> {
         let copies = Some(self.find(file)?).filter(|it| may_read(&it[0].1.held.label)).ok_or(Failure::NotYours)?;
         let favoured = self.favoured.lock().filter(|(_, since)| since.elapsed() < FAVOURED_FOR).map(|(store, _)| store);
@@ -114,7 +117,7 @@ impl Parcels {
         let read_from = move |store, member: &Member| {
             let read_copy = |(_, parcel): &(usize, Arc<Parcel>)| {
                 let path = parcel.name.path(&parcel.manifest);
-                let read = read(parcel.held.size, &|span| member.medium.read_span(&path, span));
+                let read = read(&parcel.manifest, &|span| member.medium.read_span(&path, span));
                 read.inspect_err(|_| _ = member.inspect(&parcel.name)).ok()
             };
             Ok(copies.iter().filter(|copy| copy.0 == store).find_map(read_copy).ok_or(io::ErrorKind::NotFound)?)
