@@ -12,8 +12,8 @@ use alibi_directory::desk::AskInbox;
 use alibi_protocol::mail::{Answer, Ask, Failure, Held, ItemId, Label, MOST_SOUGHT, SPAN_BYTES, Search, Shelf};
 use alibi_protocol::upload::{UploadId, measure};
 use alibi_rpc::Node;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 

@@ -1,9 +1,9 @@
 //! Getting each item's certificate from the log.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use alibi_base::files;
 use alibi_log::calls::{Latest, Refusal};
 use alibi_log::deliveries::Delivery;
 use alibi_log::{Locate, Shards, Vouch};
@@ -16,15 +16,15 @@ use alibi_verify::{Certificate, Listing};
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use tokio::sync::OnceCell;
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::folder::Folder;
 use crate::memory::Memory;
+use crate::renewing::{Kept, replace};
 
 const ANSWER_TIME: Duration = Duration::from_secs(30);
-/// A replica waits 10 s for a cosigner.
-const CHECKPOINT_TIME: Duration = Duration::from_secs(12);
+/// A replica may make a cosigner two offers, of 10 s each, and commits one between them.
+const CHECKPOINT_TIME: Duration = Duration::from_secs(30);
 /// An item can be fetched a moment before its sender's last receipts are saved.
 const CLOSING_TIME: Duration = Duration::from_secs(3);
 const ASK_GAP: Duration = Duration::from_millis(300);
@@ -61,51 +61,43 @@ impl<'a> Certifier<'a> {
     ///
     /// `None` if the log has no word on the item, or the editor has removed its list of files.
     pub async fn certify(&self, folder: &Folder) -> anyhow::Result<Option<Word>> {
-        let (path, kept) = (folder.path.join(Certificate::FILE), folder.certificate());
-        let mut word = kept.as_ref().and_then(|certificate| word_of(certificate, folder));
+        let mut kept = folder.read_certificate()?.and_then(|certificate| Kept::of(certificate, folder));
         // It is still evidence of the attempts that it counts, which the log may since have pruned.
-        let set_aside = |Word { given_on, attempts, .. }: &Word| {
-            let aside = folder.path.join(format!("outdated-certificate-{given_on}-{}.json", attempts.sessions));
-            std::fs::rename(&path, aside).with_context(|| path.display().to_string())
-        };
-        word.take_if(|word| self.memory.outdates(word)).iter().try_for_each(set_aside)?;
-        let mut is_retired = kept.as_ref().is_some_and(|it| folder.check(it).is_ok_and(|it| it.is_by_retired_key));
-        let write = |certificate: &Certificate| {
-            let (path, json) = (path.clone(), certificate.to_json());
-            spawn_blocking(move || {
-                files::write_durably(&path, json.as_bytes()).with_context(|| path.display().to_string())
-            })
-        };
-        // No cosigner may have answered when it was written.
-        if let Some((kept, word)) = kept.filter(|kept| !kept.has_checkpoint()).zip(word.as_ref())
-            && let Some(footing) = self.footing(word).await
-        {
-            write(&kept.with(footing)).await??;
+        if let Some(outdated) = kept.take_if(|kept| self.memory.outdates(&kept.word)) {
+            replace(folder, Some(&outdated), None).await?;
         }
-        let patience = if word.is_none() { self.begun + CLOSING_TIME } else { Instant::now() };
-        while (std::mem::take(&mut is_retired) || !word.as_ref().is_some_and(Word::is_final))
+        let patience = if kept.is_none() { self.begun + CLOSING_TIME } else { Instant::now() };
+        while kept.as_ref().is_none_or(|kept| kept.is_retired || !kept.word.is_final())
             && let Ok(listing) = Listing::read(&folder.path)
-            && let Some((certificate, newer)) =
+            && let Some((certificate, word)) =
                 self.ask(listing, folder, false).await.inspect_err(|_| self.has_failed.store(true, Relaxed))?
         {
-            let fuller = word.as_ref().filter(|word| word.shows_more_than(&newer));
-            if fuller.is_some_and(|word| !newer.shows_more_than(word)) {
-                break;
+            let is_bettered = |kept: &Kept| {
+                let is_retired = folder.check(&certificate).is_ok_and(|it| it.is_by_retired_key);
+                kept.is_bettered_by(&word, is_retired)
+            };
+            if kept.as_ref().is_none_or(is_bettered) {
+                let certificate =
+                    self.footing(&word, &[].into()).await.into_iter().fold(certificate, Certificate::with);
+                kept = replace(folder, kept.as_ref(), Some(certificate)).await?;
             }
-            let certificate = self.footing(&newer).await.into_iter().fold(certificate, Certificate::with);
-            fuller.into_iter().try_for_each(set_aside)?;
-            write(&certificate).await??;
-            if word.insert(newer).is_final() || Instant::now() >= patience {
+            if word.is_final() || Instant::now() >= patience {
                 break;
             }
             sleep(ASK_GAP).await;
         }
-        Ok(word)
+        // A cosigner may not have answered when it was written.
+        if let Some(old) = &kept
+            && let Some(footing) = self.footing(&old.word, &old.cosigners).await
+        {
+            kept = replace(folder, Some(old), Some(old.certificate.clone().with(footing))).await?;
+        }
+        Ok(kept.map(|kept| kept.word))
     }
 
     pub async fn without_name(&self, listing: Listing, folder: &Folder) -> anyhow::Result<Option<(Certificate, Word)>> {
         let Some((certificate, word)) = self.ask(listing, folder, true).await? else { return Ok(None) };
-        Ok(Some((self.footing(&word).await.into_iter().fold(certificate, Certificate::with), word)))
+        Ok(Some((self.footing(&word, &[].into()).await.into_iter().fold(certificate, Certificate::with), word)))
     }
 
     async fn ask(
@@ -128,15 +120,17 @@ impl<'a> Certifier<'a> {
         Ok(word_of(&certificate, folder).map(|word| (certificate, word)))
     }
 
-    /// No certificate fails for want of this, as no audit does.
-    async fn footing(&self, word: &Word) -> Option<Footing> {
+    /// One that these cosigners and another have signed. No certificate fails for want of it, as no audit does.
+    async fn footing(&self, word: &Word, beside: &BTreeSet<String>) -> Option<Footing> {
         let read = async |shard| {
             let checkpoint = timeout(CHECKPOINT_TIME, self.shards.read(shard, &Latest)).await.ok()?.ok()?;
             let size = checkpoint.verify(self.network, shard).ok()?.size;
             checkpoint.seems_cosigned().then_some((shard, checkpoint, size))
         };
         let read_all = async || join_all(self.shards.numbers().map(&read)).await.into_iter().flatten().collect();
-        for (shard, checkpoint, size) in self.cosigned.get_or_init(read_all).await {
+        let has_more = |signers: BTreeSet<String>| signers.is_superset(beside) && signers != *beside;
+        let all = self.cosigned.get_or_init(read_all).await.iter();
+        for (shard, checkpoint, size) in all.filter(|(_, checkpoint, _)| has_more(checkpoint.cosigners())) {
             let call = Locate { client: word.sender, item: word.item, size: *size };
             if let Ok(Ok(Some(located))) = timeout(CHECKPOINT_TIME, self.shards.read(*shard, &call)).await {
                 return Some(Footing::new(checkpoint.clone(), &located))

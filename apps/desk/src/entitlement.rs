@@ -57,13 +57,13 @@ impl Entitlement {
         }
     }
 
-    /// The masthead's name. If only a retired key vouches for that, it is the directory's, or else is given as a guess.
+    /// The masthead's name. If only a retired key vouches for that, it is the directory's, or else there is none.
     pub async fn sender(&self, signed: &SignedMasthead, masthead: &Masthead) -> anyhow::Result<String> {
         if signed.is_by_key_in_force(self.shards.network()) {
             return Ok(masthead.name.clone());
         }
         let present = newsroom(&self.shards, vec![masthead.reporter]).await?.reporters.remove(&masthead.reporter);
-        Ok(present.unwrap_or_else(|| format!("a revoked reporter, perhaps {}", masthead.name)))
+        Ok(present.unwrap_or_else(|| format!("the unknown key {:.12}", masthead.reporter)))
     }
 
     fn by_word<T>(&self, read: impl FnOnce(&Word, Duration) -> Option<T>) -> Option<T> {

@@ -23,8 +23,8 @@ use crate::desk::{Connection, newsroom};
 use crate::folder::Folder;
 use crate::memory::{self, Memory};
 use crate::mending::Mender;
-use crate::spare::former_holdings;
 use crate::settled::{self, Settled};
+use crate::spare::former_holdings;
 use crate::take::{Copies, Stored, Taken, Taker};
 use crate::under_way::{Left, UnderWay};
 use crate::{Absence, Absent, AtRisk, Desk, Facts, Holdings, Item, Risk, Stranded, missing};
@@ -202,7 +202,8 @@ impl Desk {
                 let Ok(Taken::Hers { item, is_new, .. }) = &taken else { return Ok(None) };
                 mender.mend(item, *is_new, stock).await
             };
-            let (confirmed, mended, (word, stamp)) = tokio::join!(stock.confirm(&taken, &copies, bureaus), mend, certify);
+            let (confirmed, mended, (word, stamp)) =
+                tokio::join!(stock.confirm(&taken, &copies, bureaus), mend, certify);
             Ok::<_, ItemId>((id, confirmed, mended, before, word, stamp, taken, folder))
         });
         let mut takes = stream::iter(Vec::from_iter(takes)).buffer_unordered(ITEMS_AT_ONCE);
@@ -258,7 +259,7 @@ impl Desk {
             report.note_mended(id, mended);
         }
         // A sign counts only for an item that she has.
-        let learned = self.learn_signs(&stock.of_kind(Kind::Answered), shards).await;
+        let learned = self.learn_signs(stock, shards).await;
         report.troubles.extend(learned.context("cannot learn which items other editors have answered").err());
         report.troubles.extend((!left.is_empty()).then(|| Left(left).into()));
         report.items.sort_by_key(|fetched| (fetched.item.written_ms, fetched.item.id));

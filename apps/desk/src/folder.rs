@@ -15,6 +15,7 @@ use anyhow::{Context, bail, ensure};
 use serde::Serialize;
 
 use crate::Desk;
+use crate::marks::unless_gone;
 
 const FAILS: &str = "The certificate FAILS";
 
@@ -72,7 +73,14 @@ impl Folder {
 
     /// `None` if there is none that can be read.
     pub fn certificate(&self) -> Option<Certificate> {
-        Certificate::read(&std::fs::read(self.path.join(Certificate::FILE)).ok()?).ok()?
+        self.read_certificate().ok()?
+    }
+
+    /// `None` if there is no such file, or it holds no certificate.
+    pub fn read_certificate(&self) -> anyhow::Result<Option<Certificate>> {
+        let path = self.path.join(Certificate::FILE);
+        let bytes = unless_gone(std::fs::read(&path)).with_context(|| path.display().to_string())?;
+        Ok(Certificate::read(&bytes).ok().flatten())
     }
 
     /// Checks all that no later event can change. A sound certificate of another item says nothing of this one.
@@ -129,7 +137,7 @@ impl Folder {
 
     /// Checks its certificate as `alibi verify` does, and lends it.
     pub fn certified<T>(&self, read: impl FnOnce(Certified, Facts) -> T) -> anyhow::Result<T> {
-        let certificate = self.certificate().context("The item has no certificate")?;
+        let certificate = self.read_certificate()?.context("The item has no certificate")?;
         let certified = self.check(&certificate).context(FAILS)?;
         self.facts(&certified.word).map(|facts| read(certified, facts))
     }

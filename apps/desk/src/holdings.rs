@@ -88,8 +88,9 @@ impl Holdings {
         self.parcels(id).map(|(_, custody)| custody).collect()
     }
 
-    pub(crate) fn of_kind(&self, kind: Kind) -> Vec<Held> {
-        self.items.values().flatten().flat_map(|filed| &filed.held).filter(|it| it.label.kind == kind).copied().collect()
+    pub(crate) fn of_kind(&self, kind: Kind) -> Vec<(&Arc<Bureau>, &Held)> {
+        let all = self.items.values().flatten().flat_map(|filed| filed.held.iter().map(|held| (&filed.bureau, held)));
+        all.filter(|(_, held)| held.label.kind == kind).collect()
     }
 
     pub(crate) fn troubles(&self) -> impl Iterator<Item = anyhow::Error> {

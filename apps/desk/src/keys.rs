@@ -46,7 +46,8 @@ impl Desk {
         let (holder, mut keys) = (self.identity.public(), Keys::default());
         keys.add(checksummed::read(VERSION, &self.key_path(parcel)));
         let hers = listed.iter().filter(|key| parcel.is_opened_by(&key.label, &holder));
-        for key in join_all(Vec::from_iter(hers.map(|key| bureau.read(Ask::Read { file: key.file, offset: 0 })))).await {
+        for key in join_all(Vec::from_iter(hers.map(|key| bureau.read(Ask::Read { file: key.file, offset: 0 })))).await
+        {
             keys.add(key.map(Some));
         }
         keys
@@ -60,7 +61,8 @@ impl Desk {
     }
 
     pub(crate) async fn keep_key(&self, parcel: Held, key: CoverKey) -> anyhow::Result<()> {
-        let (path, bytes) = (self.key_path(parcel), checksummed::encode(VERSION, &key.seal_to(self.identity.public())?));
+        let (path, bytes) =
+            (self.key_path(parcel), checksummed::encode(VERSION, &key.seal_to(self.identity.public())?));
         let write = move || {
             let written = make_folder(files::folder_of(&path)).and_then(|()| files::write_durably(&path, &bytes));
             written.map_err(|why| files::blame(&path, why))

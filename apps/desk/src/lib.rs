@@ -21,6 +21,7 @@ mod mending;
 mod missing;
 mod nameless;
 mod remote;
+mod renewing;
 mod reply;
 mod settled;
 mod signs;

@@ -23,6 +23,9 @@ const REMOVED: &str = "removed";
 /// The shelf of another editor's [sign](crate::signs) follows. The file holds her name.
 const SIGNED: &str = "answered-";
 
+/// The name of one who has not signed her sign.
+pub const ANOTHER: &str = "another editor";
+
 /// What she can say of an item.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -93,7 +96,7 @@ impl Desk {
 
     pub(crate) fn signer(&self, id: ItemId, shelf: Shelf) -> String {
         let name = fs::read_to_string(self.mark_path(id, &format!("{SIGNED}{shelf}"))).ok();
-        name.filter(|name| !name.is_empty()).unwrap_or_else(|| "another editor".into())
+        name.filter(|name| !name.is_empty()).unwrap_or_else(|| ANOTHER.into())
     }
 
     fn set(&self, ids: &[ItemId], kind: &str, is_set: bool) -> anyhow::Result<()> {

@@ -115,7 +115,9 @@ impl<'a> Mender<'a> {
     ) -> anyhow::Result<()> {
         let (own, editor, before) = (&self.desk.identity, self.desk.identity.public(), listed.clone());
         let custody = Custody { parcel, listed: &before };
-        let is_two = |more: &[PublicKey]| keepers.places(|key| *key == editor || more.contains(key) || custody.opens_for(key)) > 1;
+        let is_two = |more: &[PublicKey]| {
+            keepers.places(|key| *key == editor || more.contains(key) || custody.opens_for(key)) > 1
+        };
         let mut others = Vec::from_iter(self.spare.key);
         if !is_two(&others) && keepers.places(|_| true) > 1 {
             others.extend(self.recipients(bureau, custody).await?.into_iter().find(|key| is_two(&[*key])));

@@ -61,7 +61,15 @@ pub(crate) async fn find(
             told.ok().map(|is_removed| if is_removed { Absence::FetchedBefore } else { Absence::Missing })
         };
         let Delivery { sender: sender_key, story, bureau, day, .. } = delivery.clone();
-        report.absent.extend(absence.map(|absence| Absent { id, story, sender: None, sender_key, bureau, day, absence }));
+        report.absent.extend(absence.map(|absence| Absent {
+            id,
+            story,
+            sender: None,
+            sender_key,
+            bureau,
+            day,
+            absence,
+        }));
     }
     let mut last_copies = BTreeSet::new();
     for &Item { id, ref story, ref bureau, .. } in had.filter(|item| !stock.has(item.id) && taker.has(item.id)) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use alibi_base::{Home, Identity, PublicKey, files};
@@ -63,17 +63,24 @@ impl Desk {
         };
         let home = Home::new(out);
         let write = || {
+            // A private folder of Windows admits only this machine's user.
+            if cfg!(windows) {
+                fs::create_dir_all(out)?;
+            }
             make_folder(out)?;
-            key.write(&home.identity_path())?;
-            files::write_toml(&home.network_path(), &*self.network)
+            write_for_elsewhere(&home.identity_path(), key.key_file())?;
+            write_for_elsewhere(&home.network_path(), toml::to_string(&*self.network).map_err(io::Error::other)?)
         };
         write().map_err(|why| files::blame(out, why))?;
         twice::write(&self.data.join(REPLACED), &spare.map(|it| it.key).filter(|it| *it != key.public()))?;
         twice::write(&self.apart_path(), &key.public())?;
         if is_own_revoked || own.is_some_and(|own| own.public() == key.public()) {
-            fs::remove_file(self.home.path().join(SPARE_FILE)).and_then(|()| alibi_base::system::sync(self.home.path()))?;
+            fs::remove_file(self.home.path().join(SPARE_FILE))
+                .and_then(|()| alibi_base::system::sync(self.home.path()))?;
         }
-        self.count_spare(&mut connection).await.context("the spare is there, but does not count yet; run this again")?;
+        self.count_spare(&mut connection)
+            .await
+            .context("the spare is there, but does not count yet; run this again")?;
 
         // Signing a new one revokes the spare for whose sake senders have dropped their copies. So it gets all first.
         let (items, mut troubles) = self.items()?;
@@ -155,6 +162,14 @@ impl Desk {
     pub fn signing_command(&self, spare: &PublicKey) -> String {
         format!("alibi admin sign-spare {:.16} {spare}", self.identity.public())
     }
+}
+
+/// Writes a file durably, for another machine to read. On Unix it is its owner's, and on Windows it has its folder's users.
+fn write_for_elsewhere(path: &Path, text: String) -> io::Result<()> {
+    let mut draft = tempfile::NamedTempFile::new_in(files::folder_of(path))?;
+    draft.write_all(text.as_bytes()).and_then(|()| draft.as_file().sync_all())?;
+    draft.persist(path)?;
+    alibi_base::system::sync(files::folder_of(path))
 }
 
 /// What the bureaus have of the stories of these items that she no longer edits, and those that her spare lacks too.

@@ -20,9 +20,9 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use crate::bureau::Bureau;
-use crate::keys::Keys;
 use crate::desk::{ABOUT, Record, write_json};
 use crate::entitlement::Entitlement;
+use crate::keys::Keys;
 use crate::marks::unless_gone;
 use crate::remote::Remote;
 use crate::under_way::{POLL, UnderWay};

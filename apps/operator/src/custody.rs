@@ -71,7 +71,8 @@ impl Session {
         for id in holdings.ids() {
             let parcels = holdings.custody(id);
             let story = parcels[0].parcel.label.shelf;
-            let keepers = keepers.entry(story).or_insert_with(|| Keepers::of(roster, |it| Shelf::of_story(it) == story));
+            let keepers =
+                keepers.entry(story).or_insert_with(|| Keepers::of(roster, |it| Shelf::of_story(it) == story));
             match Shortfall::of_released(&parcels, keepers) {
                 None if !parcels.iter().all(Custody::is_untold) => {}
                 shortfall => short.entry((story, shortfall)).or_default().push(id),
@@ -80,9 +81,11 @@ impl Session {
         let labels = roster.members().filter_map(|member| member.role.stories()?).flatten();
         let labels = BTreeMap::from_iter(labels.map(|label| (Shelf::of_story(label), label)));
         for ((story, shortfall), ids) in short {
-            let subject = labels.get(&story).map_or("a story that nobody has by name".into(), |it| format!("story {it:?}"));
+            let subject =
+                labels.get(&story).map_or("a story that nobody has by name".into(), |it| format!("story {it:?}"));
             let named = Vec::from_iter(ids.iter().take(MOST_NAMED).map(ItemId::to_string)).join(", ");
-            let items = format!("{} of its items ({named}{})", ids.len(), if ids.len() > MOST_NAMED { ", …" } else { "" });
+            let items =
+                format!("{} of its items ({named}{})", ids.len(), if ids.len() > MOST_NAMED { ", …" } else { "" });
             let (lack, remedy) = match shortfall {
                 None => {
                     found.notes.push(format!(
@@ -100,7 +103,9 @@ impl Session {
                     "give it to an editor or a spare that had it, for `alibi desk fetch` or `alibi desk hand-over`",
                 ),
             };
-            found.problems.push((subject, format!("{lack} {items}, whose senders may have dropped their copies: {remedy}")));
+            found
+                .problems
+                .push((subject, format!("{lack} {items}, whose senders may have dropped their copies: {remedy}")));
         }
         found
     }

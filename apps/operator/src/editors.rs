@@ -50,7 +50,9 @@ impl Session {
         check_people(&view.roster, &[name])?;
         let (home, operator) = (Home::new(out), self.folder.home().identity()?);
         let is_hers = |key: Identity| {
-            view.roster.get(&key.public()).is_some_and(|it| it.name == name && it.role.stories() == Some(stories.as_deref()))
+            view.roster
+                .get(&key.public())
+                .is_some_and(|it| it.name == name && it.role.stories() == Some(stories.as_deref()))
         };
         if !is_unfinished(out) && Identity::read(&home.identity_path()).is_ok_and(is_hers) {
             return Ok(sync_folder(out).map(|()| false)?);
@@ -59,7 +61,8 @@ impl Session {
         // An earlier try may have enrolled its keys, and they may have been revoked since.
         let key_at = |path: &Path| {
             let earlier = path.try_exists()?.then(|| Identity::read(path)).transpose()?;
-            let is_usable = |it: &Identity| view.roster.get(&it.public()).is_some() || !ledger.has_changed(&it.public());
+            let is_usable =
+                |it: &Identity| view.roster.get(&it.public()).is_some() || !ledger.has_changed(&it.public());
             let key = earlier.filter(is_usable).unwrap_or_else(Identity::generate);
             anyhow::Ok(key.write(path).map(|()| key.public())?)
         };

@@ -130,7 +130,8 @@ impl Session {
         });
         let revoked = revoked.await;
         // This retires a node's home, also if an earlier try removed the node.
-        if revoked.as_ref().map_or_else(|why| why.is::<BadInput>(), |it| it.members.iter().any(|it| it.role.is_node())) {
+        if revoked.as_ref().map_or_else(|why| why.is::<BadInput>(), |it| it.members.iter().any(|it| it.role.is_node()))
+        {
             self.folder.lock()?;
         }
         revoked

@@ -22,7 +22,8 @@ impl Folder {
         make_private_folder(&folder)?;
         for member in members {
             let path = folder.join(member.key.to_string());
-            files::write_durably(&path, &checksummed::encode(VERSION, member)).map_err(|why| files::blame(&path, why))?;
+            files::write_durably(&path, &checksummed::encode(VERSION, member))
+                .map_err(|why| files::blame(&path, why))?;
         }
         Ok(sync_folder(self.home().path())?)
     }
@@ -35,7 +36,12 @@ impl Folder {
             entries => entries.map_err(|why| files::blame(&folder, why))?,
         };
         for entry in entries {
-            if entry.file_name().to_str().and_then(|name| name.parse().ok()).is_some_and(|key| roster.get(&key).is_none()) {
+            if entry
+                .file_name()
+                .to_str()
+                .and_then(|name| name.parse().ok())
+                .is_some_and(|key| roster.get(&key).is_none())
+            {
                 members.extend(checksummed::read(VERSION, &entry.path())?);
             }
         }

@@ -28,7 +28,7 @@ impl Draft {
             let entry = entry?;
             let is_draft = entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes());
             if is_draft && !Hold::is_on(entry.path()) {
-                fs::remove_dir_all(entry.path()).ok();
+                destroy(&entry.path()).ok();
             }
         }
         let folder = std::path::absolute(parent)?.join(format!("{PREFIX}{:016x}", rand::random::<u64>()));
@@ -80,12 +80,37 @@ impl Drop for Draft {
 }
 
 /// Removes a folder whole and for good, even across a power cut. It needs no room on the disk.
+///
+/// A link is not followed, so one in its place is refused.
 pub fn discard(folder: &Path) -> io::Result<()> {
+    if folder.is_symlink() {
+        return Err(io::Error::other("it is a link; delete what it leads to, and then the link"));
+    }
     let draft = folder.with_file_name(format!("{PREFIX}{:08x}", rand::random::<u32>()));
     system::rename(folder, &draft)?;
-    // Whatever stays goes when the next draft begins.
-    fs::remove_dir_all(draft).ok();
+    let stays =
+        |why| io::Error::other(format!("some of it stays in {}, which you must delete: {why}", draft.display()));
+    destroy(&draft).map_err(stays)?;
     sync(files::folder_of(folder))
+}
+
+/// Its owner may have made it read-only, and another program may be destroying it too.
+fn destroy(folder: &Path) -> io::Result<()> {
+    let removed =
+        fs::remove_dir_all(folder).or_else(|_| make_writable(folder).and_then(|()| fs::remove_dir_all(folder)));
+    removed.or_else(|why| if folder.try_exists()? { Err(why) } else { Ok(()) })
+}
+
+fn make_writable(folder: &Path) -> io::Result<()> {
+    #[cfg(unix)]
+    fs::set_permissions(folder, std::os::unix::fs::PermissionsExt::from_mode(0o700))?;
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            make_writable(&entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 /// Makes a private folder, and any above it, so that it survives a power cut.

@@ -227,7 +227,12 @@ async fn move_spare(editor: &EditorArgs, out: &Path) -> anyhow::Result<()> {
     }
     for story in unreached {
         let order = format!("alibi admin stories {key:.16} --story {story:?}");
-        eprintln!("{}", plain(&format!("It gets the items of {story:?} at your first fetch after the operator has also run `{order}`.")));
+        eprintln!(
+            "{}",
+            plain(&format!(
+                "It gets the items of {story:?} at your first fetch after the operator has also run `{order}`."
+            ))
+        );
     }
     troubles.iter().for_each(|why| eprintln!("alibi: {why:#}"));
     anyhow::ensure!(troubles.is_empty(), "it may not open every item yet; {AGAIN}");
@@ -291,7 +296,10 @@ async fn fetch(editor: &EditorArgs, out: &Path, json: bool) -> anyhow::Result<()
         changed.for_each(|fetched| println!("{}", in_words(fetched)));
         report.absent.iter().for_each(|absent| println!("{}", absence_in_words(absent)));
         report.unfetched.iter().for_each(|it| println!("{}  NOT FETCHED {}", it.id, plain(&format!("{:#}", it.why))));
-        report.at_risk.iter().for_each(|it| println!("{}  AT RISK  {}", it.id, plain(&format!("{:?}: {}", it.story, it.risk))));
+        report
+            .at_risk
+            .iter()
+            .for_each(|it| println!("{}  AT RISK  {}", it.id, plain(&format!("{:?}: {}", it.story, it.risk))));
         for (id, why) in &report.stranded {
             println!("{id}  If she has not fetched your reply, she never will: {why}");
         }
@@ -308,7 +316,9 @@ async fn fetch(editor: &EditorArgs, out: &Path, json: bool) -> anyhow::Result<()
         );
     }
     if !(report.unfetched.is_empty() && report.at_risk.is_empty() && report.flawed.is_empty()) {
-        eprintln!("`alibi desk dismiss ITEM` gives up an item that is not fetched, is at risk or FAILS, and `--all` gives up each.");
+        eprintln!(
+            "`alibi desk dismiss ITEM` gives up an item that is not fetched, is at risk or FAILS, and `--all` gives up each."
+        );
     }
     anyhow::ensure!(report.is_whole(), "you may not have every item, or one is at risk or has lost its proof");
     Ok(())

@@ -1,6 +1,6 @@
 //! The commands of `alibi desk` that need only the items on her disk.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use alibi_desk::{Desk, Letter, Mark, Only, Opened, Part, Query, Row, Tray};
 use alibi_protocol::mail::ItemId;
@@ -137,10 +137,19 @@ pub fn run(task: Task) -> anyhow::Result<()> {
             eprintln!("Items marked as {mark}: {}", ids.len());
         }
         Task::Remove { tray, items } => {
-            let tray = tray.open()?.1;
-            let ids = items.iter().map(|typed| tray.pick_item_or_reply(typed)).collect::<Result<Vec<ItemId>, _>>()?;
-            for id in ids {
-                tray.remove(id)?;
+            let (desk, out) = (tray.editor.open()?.0, tray.out());
+            let pick = |typed: &String| {
+                let named = match Some(Path::new(typed)).filter(|folder| folder.is_dir()) {
+                    Some(folder) => Tray::new(&desk, alibi_base::files::folder_of(folder).into()),
+                    None => tray.open()?.1,
+                };
+                anyhow::Ok((named.pick_item_or_reply(typed)?, named))
+            };
+            for (id, named) in items.iter().map(pick).collect::<Result<Vec<(ItemId, _)>, _>>()? {
+                named.remove(id)?;
+                if out.join(id.to_string()).try_exists()? {
+                    Tray::new(&desk, out.clone()).remove(id)?;
+                }
                 println!("Removed {id}.");
             }
             eprintln!("A bureau keeps what it has, and so does every other editor.");

@@ -470,6 +470,36 @@ fn a_certificate_gains_a_cosigned_checkpoint_once_a_cosigner_answers_and_verify_
     fs::write(room.path(&path(&one)), mixed.to_string()).unwrap();
     verify(&one, &key).fails(1, "to have the item");
 
+    // A second cosigner, which is slow, signs too. The certificate that it replaces is kept.
+    let (second, address) = (Cosigner(Identity::from_seed([3; 32]), Cell::default()), room.network.address(7851));
+    let (both, before) = (format!("{key} --cosigner {}", second.key()), fs::read(room.path(&path(&another))).unwrap());
+    let added = format!("\n[[cosigner]]\nurl = 'http://{address}'\nkey = '{}'\n", second.key());
+    let listener = TcpListener::bind(address).unwrap();
+    std::thread::spawn(move || {
+        for connection in listener.incoming().flatten() {
+            std::thread::sleep(std::time::Duration::from_millis(4500));
+            second.answer(&connection);
+        }
+    });
+    let logs = Vec::from_iter(room.network.names().into_iter().filter(|name| name.starts_with("log-")));
+    let settings = Vec::from_iter(
+        logs.iter().map(|name| fs::read_to_string(room.network.home_of(name).join("node.toml")).unwrap()),
+    );
+    for (name, settings) in logs.iter().zip(&settings) {
+        fs::write(room.network.home_of(name).join("node.toml"), format!("{settings}{added}")).unwrap();
+        room.network.kill(name);
+        room.network.start_node(name);
+    }
+    crate::common::eventually("it has both signatures", || {
+        room.fetch("edna");
+        let ran = room.run(&format!("verify {} --network edna/network.toml{both}", path(&another)));
+        ran.out.contains("Enough of your cosigners").then_some(()).ok_or(ran)
+    });
+    assert!(crate::files_under(&room.path("edna-items")).iter().any(|path| fs::read(path).unwrap() == before));
+    for (name, settings) in logs.iter().zip(settings) {
+        fs::write(room.network.home_of(name).join("node.toml"), settings).unwrap();
+    }
+
     // All that the cosigner has seen is pruned, and no replica remembers anything but by its disk.
     room.prune_the_whole_log();
     for name in room.network.names().into_iter().filter(|name| name.starts_with("log-")) {

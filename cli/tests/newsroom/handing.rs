@@ -116,7 +116,7 @@ fn a_new_spare_counts_once_it_is_signed_and_opens_the_items_from_before() {
     assert_eq!(room.keeping(), [""; 0]);
     let told = room.run_until("desk spare --home edna --out stick", |ran| ran.code == Some(0)).out;
     room.run(told.lines().find_map(|line| line.strip_prefix("  alibi ")).unwrap()).ok();
-    assert!(room.notes_one_key());
+    assert!(!room.notes_one_key());
     assert_eq!((&room.fetch("edna")["lone_key"], room.notes_one_key()), (&Value::Null, false));
 
     // The spare keeps a story that she loses.
@@ -156,11 +156,17 @@ fn a_spare_that_was_revoked_before_it_counted_is_given_no_later_item() {
     room.run(told.lines().find_map(|line| line.strip_prefix("  alibi ")).unwrap()).ok();
     room.network.run(&["admin", "revoke", "edna's spare"]).ok();
     let item = room.fetched_item("crane");
-    let is_key = |path: &std::path::PathBuf| path.to_string_lossy().contains(&format!("key-{item}"));
-    assert!(!files_under(&room.path("site/a/files")).iter().any(is_key));
+    let is_key = |path: &&std::path::PathBuf| path.to_string_lossy().contains(&format!("/file-key-{item}"));
+    let opens = |home: &str| {
+        let keys = Vec::from_iter(files_under(&room.path("site/a/files")).iter().filter(is_key).flat_map(fs::read));
+        let parcel = fs::File::open(&room.copies(&format!("item-{item}"))[0]).unwrap();
+        alibi_parcel::Parcel::open_with(parcel, &Home::new(room.path(home)).identity().unwrap(), &keys).is_ok()
+    };
+    assert!(!opens("stolen") && !opens("first"));
     room.add_editor("fay", STORY);
     assert_eq!(room.keeping(), [""; 0]);
-    assert!(files_under(&room.path("site/a/files")).iter().any(is_key));
+    crate::eventually("fay has a key", || opens("fay").then_some(()).ok_or(()));
+    assert!(!opens("stolen") && !opens("first"));
 }
 
 #[test]
@@ -220,7 +226,7 @@ fn an_item_whose_masthead_a_retired_key_has_signed_is_shown_under_the_name_that_
 }
 
 #[test]
-fn a_name_that_only_a_retired_key_gives_to_a_revoked_reporter_is_shown_as_a_guess() {
+fn a_name_that_only_a_retired_key_gives_to_a_key_that_is_not_enrolled_is_not_shown() {
     let room = Newsroom::start();
     let item = room.seal("--message news");
     room.tend_outbox();
@@ -228,7 +234,7 @@ fn a_name_that_only_a_retired_key_gives_to_a_revoked_reporter_is_shown_as_a_gues
     room.run("admin revoke ana").ok();
     room.fetch_all("edna");
     let about = fs::read_to_string(room.path(&format!("edna-items/{item}/item.json"))).unwrap();
-    assert!(about.contains("\"a revoked reporter, perhaps ana\""), "{about}");
+    assert!(about.contains("\"sender\": \"the unknown key ") && !about.contains("ana"), "{about}");
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod collecting;
 #[path = "../common/mod.rs"]
 mod common;
 mod composing;
+mod custody;
 mod desk_page;
 mod disownings;
 mod editors;

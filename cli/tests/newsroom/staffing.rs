@@ -69,13 +69,16 @@ impl Sweep {
 
     fn fetch(&self, editor: &Editor) {
         eprintln!("  {} fetches", editor.home);
-        self.room.until(&format!("desk fetch --home {}", editor.home), |told| told["troubles"] == serde_json::json!([]));
+        self.room
+            .until(&format!("desk fetch --home {}", editor.home), |told| told["troubles"] == serde_json::json!([]));
     }
 
     /// Each item, with a machine whose loss would lose it.
     fn exposed(&self) -> Vec<(String, String)> {
-        let (members, stored) = (self.room.run_until("admin members", |it| it.code == Some(0)).out, files_under(&self.room.path(BUREAU)));
-        let is_present = |it: &&String| self.room.path(it).exists() && members.contains(&self.key(it).public().to_string());
+        let (members, stored) =
+            (self.room.run_until("admin members", |it| it.code == Some(0)).out, files_under(&self.room.path(BUREAU)));
+        let is_present =
+            |it: &&String| self.room.path(it).exists() && members.contains(&self.key(it).public().to_string());
         let (present, mut exposed) = (Vec::from_iter(self.machines.iter().filter(is_present)), Vec::new());
         for item in &self.items {
             let named = |kind: &str| {
@@ -84,12 +87,16 @@ impl Sweep {
             };
             let keys = Vec::from_iter(named("key").filter_map(|path| fs::read(path).ok()));
             let opens = |machine: &str| {
-                let open = |file| Parcel::open_with(file, &self.key(machine), &keys).is_ok_and(|mut it| it.check().is_ok());
+                let open =
+                    |file| Parcel::open_with(file, &self.key(machine), &keys).is_ok_and(|mut it| it.check().is_ok());
                 named("item").any(|path| File::open(path).is_ok_and(open))
             };
-            let mut ways = Vec::from_iter(self.room.path(&format!("{SENDER}/outbox/{item}")).exists().then(|| vec![SENDER]));
+            let mut ways =
+                Vec::from_iter(self.room.path(&format!("{SENDER}/outbox/{item}")).exists().then(|| vec![SENDER]));
             for machine in present.iter().map(|it| it.as_str()) {
-                ways.extend(self.room.path(&format!("{machine}/items/{item}/message.txt")).exists().then(|| vec![machine]));
+                ways.extend(
+                    self.room.path(&format!("{machine}/items/{item}/message.txt")).exists().then(|| vec![machine]),
+                );
                 ways.extend(opens(machine).then(|| vec![machine, BUREAU]));
             }
             assert!(!ways.is_empty(), "{item} is lost");
@@ -140,7 +147,8 @@ impl Sweep {
         let editor = &mut self.editors[who];
         editor.ever.extend(&stories);
         editor.stories = stories;
-        let line = format!("stories {} {}", self.key(&self.editors[who].home).public(), options(&self.editors[who].stories));
+        let line =
+            format!("stories {} {}", self.key(&self.editors[who].home).public(), options(&self.editors[who].stories));
         self.order(&Vec::from_iter(line.split(' ')));
     }
 
@@ -156,7 +164,8 @@ impl Sweep {
     /// Does what `status` says, if it fails. Then no item may be exposed.
     fn mend(&mut self) {
         let is_well = |room: &Newsroom| {
-            let has_judged = |ran: &crate::Ran| ran.code == Some(0) || ran.out.contains("whose senders may have dropped");
+            let has_judged =
+                |ran: &crate::Ran| ran.code == Some(0) || ran.out.contains("whose senders may have dropped");
             room.run_until("status", has_judged).code == Some(0)
         };
         if !is_well(&self.room) {
@@ -179,7 +188,8 @@ impl Sweep {
         match step {
             Step::Post => {
                 let story = editor.stories.iter().choose(&mut self.random).unwrap();
-                self.items.push(self.must(&format!("post --home ana --story {story} --later --message news")).trim().into());
+                self.items
+                    .push(self.must(&format!("post --home ana --story {story} --later --message news")).trim().into());
                 self.must("outbox --home ana");
                 self.fetch(&editor);
                 self.must("inbox backup --folder site/a --stores stores.toml --to backup");
@@ -208,7 +218,10 @@ impl Sweep {
                 editor.stick.iter().for_each(|stick| self.destroy(stick));
                 let members = self.must("admin members");
                 let stick = self.editors.last().unwrap().stick.as_ref();
-                assert!(stick.is_none_or(|it| members.contains(&self.key(it).public().to_string())), "her new spare is revoked");
+                assert!(
+                    stick.is_none_or(|it| members.contains(&self.key(it).public().to_string())),
+                    "her new spare is revoked"
+                );
             }
             Step::ReplaceSpare => {
                 if let Some(stick) = &editor.stick {
@@ -226,7 +239,10 @@ impl Sweep {
                 self.room.start_inbox();
                 self.room.run_until("status", |ran| ran.out.contains("items_lost"));
                 self.must("inbox restore --folder site/a --stores stores.toml --from backup");
-                self.must(&format!("inbox lost --accept --home {}", self.room.network.home_of("endpoint-7400").display()));
+                self.must(&format!(
+                    "inbox lost --accept --home {}",
+                    self.room.network.home_of("endpoint-7400").display()
+                ));
                 self.editors.iter().for_each(|editor| self.fetch(editor));
             }
         }

@@ -94,7 +94,7 @@ pub enum Kind {
     Fetched,
     /// It opens one parcel of an item for one holder, and is on a shelf that [says which](Held::key_label).
     Key,
-    /// An empty file, by which one editor tells the others that she has answered an item. Its shelf [says who](Label::answered).
+    /// A signature, by which one editor tells the others that she has answered an item. Its shelf [says who](Label::answered).
     Answered,
 }
 

@@ -130,7 +130,8 @@ impl Keyholders {
 impl Keepers {
     /// All who can reach a story's locks: its editors, the spares that have it, and those spares' editors.
     pub fn of(roster: &Roster, is_story: impl Fn(&str) -> bool) -> Self {
-        let has_story = |it: &&Member| it.role.stories().is_some_and(|all| all.is_none_or(|all| all.iter().any(|it| is_story(it))));
+        let has_story =
+            |it: &&Member| it.role.stories().is_some_and(|all| all.is_none_or(|all| all.iter().any(|it| is_story(it))));
         let (mut editors, mut spares) = (BTreeMap::new(), Vec::new());
         for member in roster.members().filter(has_story) {
             let editor = member.as_spare().map_or(Some(member), |spare| roster.get(&spare.editor));

@@ -34,7 +34,9 @@ use crate::calls::{
 };
 use crate::checkup::Examine;
 use crate::clocks::Clock;
-use crate::desk::{AskInbox, GetKeepers, GetKeyholders, GetMasthead, GetNewsroom, SetApart, WasRevoked, roles_of, spare_of};
+use crate::desk::{
+    AskInbox, GetKeepers, GetKeyholders, GetMasthead, GetNewsroom, SetApart, WasRevoked, roles_of, spare_of,
+};
 use crate::follower::canvass::Canvass;
 use crate::history::History;
 use crate::ledger::Order;
@@ -357,7 +359,8 @@ impl Server {
             server.tell(|state| call.answer(&state.view.roster, state.reporters.table(), &caller)).await
         });
         self.serve(Callers::Desks, |server, caller, call: AskInbox| {
-            let is_by_spare = |state: &State| roles_of(&state.view.roster, &caller).iter().any(|role| call.is_for(role));
+            let is_by_spare =
+                |state: &State| roles_of(&state.view.roster, &caller).iter().any(|role| call.is_for(role));
             let is_allowed = server.role(&caller).is_some_and(|role| call.is_for(&role))
                 || caller == server.operator() && matches!(call.ask, alibi_protocol::mail::Ask::List(_))
                 || server.replica.local(is_by_spare) == Ok(true);

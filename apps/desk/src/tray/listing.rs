@@ -146,7 +146,9 @@ impl Tray {
             Some(format!("{message} {names} {} {} {}", item.sender, item.story, item.id))
         };
         let in_reply = |lacking: Sought, reply: &Arc<Written>| {
-            lacking.not_in(&reply.text, || reply.kept.words().map(|words| words.message))
+            let rest = lacking.not_in(&reply.text, || reply.kept.words().map(|words| words.message));
+            // Another program may have destroyed the words since they were read.
+            if rest != lacking && reply.kept.words().is_none() { lacking } else { rest }
         };
         look.replies_to(item.id).fold(sought.not_in(text, read), in_reply).is_empty()
     }

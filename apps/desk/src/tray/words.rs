@@ -20,6 +20,7 @@ pub fn fold(text: &str) -> String {
 }
 
 /// Words and "quoted phrases", all of which must be found.
+#[derive(PartialEq)]
 pub struct Sought(Vec<String>);
 
 /// A text that is folded once.

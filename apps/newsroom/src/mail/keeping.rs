@@ -78,7 +78,8 @@ impl Stored<'_> {
             opening.extend(has_key.then_some(holder));
         }
         let opens = |key: &PublicKey| opening.contains(key);
-        let has_it = |editor: &PublicKey| custody.has(parcel.own_key_label(editor, &reporter.identity.shared_with(editor)));
+        let has_it =
+            |editor: &PublicKey| custody.has(parcel.own_key_label(editor, &reporter.identity.shared_with(editor)));
         match Shortfall::of(&holders.keepers(), opens, has_it) {
             _ if holders.editors.is_empty() => Opens::Nobody,
             _ if !holders.editors.iter().any(|card| opens(&card.key)) => Opens::NoEditor,

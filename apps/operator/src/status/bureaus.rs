@@ -91,7 +91,8 @@ impl Session {
 impl Instance {
     /// Its bureau and its key, unless it has a problem that keeps it from listing an inbox's items.
     pub(super) fn with_inbox(&self) -> Option<(&str, PublicKey)> {
-        let is_sound = |it: &Checkup| !it.inbox_down && it.stores.as_ref().is_some_and(|stores| stores.faults.is_empty());
+        let is_sound =
+            |it: &Checkup| !it.inbox_down && it.stores.as_ref().is_some_and(|stores| stores.faults.is_empty());
         self.checkup.as_ref().is_some_and(is_sound).then_some((&self.name, self.key))
     }
 

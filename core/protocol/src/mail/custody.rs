@@ -95,7 +95,11 @@ impl Custody<'_> {
 }
 
 impl Shortfall {
-    pub fn of(keepers: &Keepers, opens: impl Fn(&PublicKey) -> bool, has_it: impl Fn(&PublicKey) -> bool) -> Option<Self> {
+    pub fn of(
+        keepers: &Keepers,
+        opens: impl Fn(&PublicKey) -> bool,
+        has_it: impl Fn(&PublicKey) -> bool,
+    ) -> Option<Self> {
         match keepers.places(opens) {
             0 => Some(Self::NoKey),
             1 => Some(Self::OneKey),

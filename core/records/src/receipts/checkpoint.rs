@@ -93,6 +93,14 @@ impl Checkpoint {
         self.parts().is_some_and(|(_, lines)| lines.lines().count() > 1)
     }
 
+    /// Who those are by: each one's name, and the start of its key's id.
+    pub fn cosigners(&self) -> std::collections::BTreeSet<String> {
+        let lines = self.parts().into_iter().flat_map(|(_, lines)| lines.lines().skip(1));
+        lines
+            .filter_map(|line| line.rsplit_once(' ').map(|(name, signature)| format!("{name} {signature:.5}")))
+            .collect()
+    }
+
     /// What is signed, and the lines of signatures.
     pub(super) fn parts(&self) -> Option<(&str, &str)> {
         self.0.find("\n\n").map(|end| (&self.0[..=end], &self.0[end + 2..]))

@@ -107,7 +107,11 @@ impl Parcels {
         &self,
         file: UploadId,
         may_read: impl Fn(&Label) -> bool,
-        read: impl Fn(&Manifest, &dyn Fn(Range<u64>) -> io::Result<Vec<u8>>) -> io::Result<Vec<u8>> + Copy + Send + Sync + 'static,
+        read: impl Fn(&Manifest, &dyn Fn(Range<u64>) -> io::Result<Vec<u8>>) -> io::Result<Vec<u8>>
+        + Copy
+        + Send
+        + Sync
+        + 'static,
     ) -> Result<Vec<u8>, Failure> {
         let copies = Some(self.find(file)?).filter(|it| may_read(&it[0].1.held.label)).ok_or(Failure::NotYours)?;
         let favoured = self.favoured.lock().filter(|(_, since)| since.elapsed() < FAVOURED_FOR).map(|(store, _)| store);

@@ -94,3 +94,15 @@ pub fn are_enough(read: &[Standing], all: usize) -> bool {
     // Half of an even number meets every majority that has written.
     2 * marked >= all || read.len() == all && !read.contains(&Standing::Blank)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stores_are_enough_to_read_just_if_they_meet_every_majority() {
+        for (all, read) in (1..8).flat_map(|all| (0..=all).map(move |read| (all, read))) {
+            assert_eq!(are_enough(&vec![Standing::Marked; read], all), read + (all / 2 + 1) > all);
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! What the desk, the outbox and the operator say of an item that falls short of two keys, or that has left its bureau.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use alibi_base::{Home, PublicKey};
+use alibi_protocol::mail::{Label, Shelf};
+use serde_json::{Value, json};
+
+use crate::{Newsroom, STORY, files_under, ids};
+
+impl Newsroom {
+    #[track_caller]
+    fn must(&self, line: &str) -> String {
+        self.run_until(line, |ran| ran.code == Some(0)).out
+    }
+
+    fn key_of(&self, home: &str) -> PublicKey {
+        Home::new(self.path(home)).identity().unwrap().public()
+    }
+
+    /// Posts an item, which this editor fetches. Returns it, and why its sender then keeps each copy.
+    fn deliver(&self, editor: &str) -> (String, Vec<Value>) {
+        let item = self.seal("--message news");
+        self.tend_outbox();
+        self.fetch(editor);
+        (item, self.kept())
+    }
+
+    fn kept(&self) -> Vec<Value> {
+        self.succeed("outbox --home ana")["kept"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|it| it["state"]["keeping"].clone())
+            .collect()
+    }
+
+    fn stored(&self, store: &str, start: &str) -> Vec<std::path::PathBuf> {
+        let is_it = |path: &std::path::PathBuf| path.to_string_lossy().contains(&format!("/file-{start}"));
+        files_under(&self.path(store).join("files")).into_iter().filter(is_it).collect()
+    }
+
+    fn remove_stored(&self, start: &str) {
+        self.copies(start);
+        for path in self.stored("site/a", start) {
+            self.must(&format!("inbox remove --folder site/a --stores stores.toml {}", path.display()));
+        }
+    }
+}
+
+#[test]
+fn a_former_editors_word_releases_nothing_and_a_revoked_spare_is_missed_and_never_comes_back() {
+    let room = Newsroom::start();
+    let (item, kept) = room.deliver("edna");
+    assert_eq!(kept, ["one_key"]);
+    room.run("admin revoke edna").ok();
+    assert!(room.run("admin revoke edna").ok().contains("Already revoked"));
+    room.run("admin revoke edne").fails(2, "nobody is called");
+    room.add_editor("gil", STORY);
+    assert!(room.run("admin add-editor gil --story harbour --out gil").ok().contains("already done"));
+    room.run("admin add-editor gil --story mines --out gil").fails(2, "not empty");
+    room.must("desk spare --home gil --out stick");
+    assert_eq!(room.kept(), ["unfetched"]);
+    room.fetch_all("gil");
+    assert!(room.kept().is_empty());
+
+    let old = room.key_of("stick");
+    assert!(room.run(&format!("admin revoke {old}")).err.contains(&item));
+    room.run_until("status", |ran| ran.out.contains(&item)).fails(1, "[items_at_risk]");
+    let told = room.fetch("gil");
+    assert_eq!(
+        (&told["ok"], &told["at_risk"]),
+        (&json!(false), &json!([{"id": item, "story": STORY, "risk": "one_key"}]))
+    );
+    room.run("desk spare --home gil --out stick").fails(2, "revoked");
+    room.run(&format!("admin sign-spare gil {old}")).fails(2, "revoked");
+    let told = room.must("desk spare --home gil --out new-stick");
+    room.run(told.lines().find_map(|line| line.strip_prefix("  alibi ")).unwrap()).ok();
+    room.must("status");
+    room.fetch_all("gil");
+}
+
+#[test]
+fn an_item_that_an_earlier_release_left_with_one_key_is_found_and_no_key_goes_unasked_to_a_new_editor() {
+    let room = Newsroom::start();
+    room.add_editor("fay", STORY);
+    let (item, kept) = room.deliver("edna");
+    assert!(kept.is_empty());
+    // Release 0.9.0 left none of these.
+    room.remove_stored(&format!("key-{item}"));
+    assert!(room.run("admin revoke fay").err.contains(&item));
+    room.add_editor("gil", STORY);
+    assert_eq!(ids(&room.fetch("edna")["at_risk"]), [&*item]);
+    room.run_until("status", |ran| ran.out.contains("[items_at_risk]"));
+    assert_eq!(ids(&room.fetch("gil")["unfetched"]), [&*item]);
+    room.must("desk hand-over --home edna --story harbour");
+    room.must("status");
+}
+
+#[test]
+fn a_hand_over_passes_over_no_item_in_silence_and_no_bad_one_blocks_another() {
+    let room = Newsroom::start();
+    room.must("desk spare --home edna --out stick");
+    let [lost, removed, sound] = [(); 3].map(|()| room.deliver("edna").0);
+    room.remove_stored(&format!("item-{removed}"));
+    room.copies(&format!("item-{lost}")).iter().for_each(|copy| fs::remove_dir_all(copy.parent().unwrap()).unwrap());
+    room.run_until("desk fetch --home edna --out edna-items", |ran| ran.out.contains(&lost)).fails(1, "last copy");
+    assert_eq!(ids(&room.fetch("edna")["at_risk"]), [&*lost]);
+
+    room.add_editor("fay", STORY);
+    let handed = room.run_until("desk hand-over --home edna --story harbour", |ran| ran.out.contains("to fay: 1"));
+    assert!(!handed.out.contains(&removed));
+    handed.fails(1, &format!("{lost}  NOT HANDED OVER"));
+    let told = room.fetch("fay");
+    let absence =
+        |id: &str| told["absent"].as_array().unwrap().iter().find(|it| it["id"] == id).map(|it| it["absence"].clone());
+    assert_eq!([absence(&lost), absence(&removed)], [Some("missing".into()), Some("fetched_before".into())]);
+    assert_eq!((&told["ok"], ids(&told["items"])), (&json!(false), vec![sound.clone()]));
+
+    // She has only what was handed to her, and the first store's copies of that are damaged.
+    fs::remove_dir_all(room.path("fay/data")).unwrap();
+    room.add_editor("gil", STORY);
+    for key in room.stored("site/a", &format!("key-{sound}")) {
+        let (mut bytes, time) = (fs::read(&key).unwrap(), key.metadata().unwrap().modified().unwrap());
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(&key, bytes).and_then(|()| fs::File::open(&key)?.set_modified(time)).unwrap();
+    }
+    assert!(!room.must("desk hand-over --home fay --story harbour").contains("cannot open"));
+    assert_eq!(ids(&room.fetch("gil")["items"]), [sound]);
+
+    let junk = format!("item-{}-{}.sealed", "ab".repeat(16), Shelf::of_story(STORY));
+    fs::write(room.path(&junk), "no parcel").unwrap();
+    room.must(&format!("send-file --home ana --accept-proved-content {junk}"));
+    room.run("desk spare --home gil --out other-stick").fails(1, "abababab");
+    room.run("desk dismiss --home gil --all").ok();
+    room.must("desk spare --home gil --out other-stick");
+}
+
+#[test]
+fn a_revoked_senders_certificate_is_renewed_and_the_one_that_names_her_is_kept() {
+    let mut room = Newsroom::start();
+    let (item, _) = room.deliver("edna");
+    let verify = |name: &str| format!("verify edna-items/{item}/{name} --network edna/network.toml");
+    crate::eventually("it is certified", || {
+        room.fetch_all("edna");
+        Some(room.run(&verify("certificate.json"))).filter(|ran| ran.code == Some(0)).ok_or(())
+    });
+    let first = fs::read(room.path(&format!("edna-items/{item}/certificate.json"))).unwrap();
+    room.run("admin revoke ana").ok();
+    room.run("admin change-keys").ok();
+    for name in crate::common::LOG_PORTS.map(|port| format!("log-{port}")) {
+        room.network.kill(&name);
+        room.network.start_node(&name);
+    }
+    room.run_until("status", |ran| ran.code == Some(0) && !ran.out.contains("retired"));
+    room.fetch_all("edna");
+    assert!(!room.run(&verify("certificate.json")).ok().contains("retired"));
+    assert!(files_under(&room.path("edna-items")).iter().any(|path| fs::read(path).unwrap() == first));
+}
+
+#[test]
+fn no_editor_answers_in_anothers_name_and_what_is_removed_is_gone() {
+    let room = Newsroom::start();
+    ["fay", "gil"].iter().for_each(|name| room.add_editor(name, STORY));
+    let (item, _) = room.deliver("edna");
+    let fay = Home::new(room.path("fay"));
+    let (network, endpoint) =
+        (alibi_records::Network::of(&fay).unwrap(), Home::new(room.network.home_of("endpoint-7400")));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let node = alibi_rpc::Node::caller(&fay.identity().unwrap(), network.directory[0].address).unwrap();
+        let bureau = alibi_desk::Bureau::new(
+            "paris".into(),
+            &[endpoint.identity().unwrap().public()],
+            &[network.directory[0].peer()],
+            node,
+        );
+        bureau.put(STORY, Label::answered(item.parse().unwrap(), &room.key_of("gil")), None).await.unwrap();
+    });
+    room.fetch_all("edna");
+    let listed = room.run("desk list --home edna --out edna-items").ok();
+    assert!(listed.contains("answered by another editor"), "{listed}");
+
+    room.reply(&item, "lighthouse");
+    let desk = alibi_desk::Desk::open(&Home::new(room.path("edna"))).unwrap();
+    let [page, command] = [(); 2].map(|()| alibi_desk::Tray::new(&desk, room.path("edna-items")));
+    let found = || page.list(&alibi_desk::Query { words: "lighthouse".into(), ..Default::default() }).unwrap().matching;
+    assert_eq!(found(), 1);
+    let shown = serde_json::to_value(command.open(item.parse().unwrap()).unwrap()).unwrap();
+    command.remove(shown["thread"]["replies"][0]["id"].as_str().unwrap().parse().unwrap()).unwrap();
+    assert_eq!(found(), 0);
+
+    room.must("desk fetch --home edna");
+    fs::set_permissions(room.path(&format!("edna-items/{item}")), fs::Permissions::from_mode(0o500)).unwrap();
+    room.run(&format!("desk remove --home edna edna-items/{item}")).ok();
+    assert!(["edna-items", "edna/items"].iter().all(|folder| files_under(&room.path(folder)).is_empty()));
+}
