@@ -11,6 +11,8 @@ use reqwest::Url;
 use serde::Deserialize;
 use tokio::runtime::{Builder, Runtime};
 
+use crate::answers::OnlyS3;
+use crate::failure::plainly;
 use crate::trust;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -93,7 +95,7 @@ impl Bucket {
             .connect_timeout(CONNECT_TIMEOUT)
             .tls_backend_preconfigured(trust::config(self.certificate.as_deref())?)
             .build();
-        let http = HttpClient::new(http.map_err(|why| blame(why.into()))?);
+        let http = HttpClient::new(OnlyS3(http.map_err(|why| blame(why.into()))?));
         let objects = AmazonS3Builder::new()
             .with_http_connector(Made(http.clone()))
             .with_allow_http(true)
@@ -146,14 +148,6 @@ pub(crate) async fn within<T>(
 
 pub(crate) fn silent() -> io::Error {
     io::Error::new(ErrorKind::TimedOut, "it does not answer")
-}
-
-/// It has each cause once. The library's own words leave out the deepest, such as a certificate's fault.
-fn plainly(error: &anyhow::Error) -> io::Error {
-    let add = |words: String, cause: String| if words.contains(&cause) { words } else { format!("{words}: {cause}") };
-    let words = error.chain().map(ToString::to_string).fold(error.to_string(), add);
-    let is_absent = matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. }));
-    io::Error::new(if is_absent { ErrorKind::NotFound } else { ErrorKind::Other }, words)
 }
 
 #[cfg(test)]

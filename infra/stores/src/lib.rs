@@ -2,7 +2,9 @@
 //!
 //! What is kept in a store, and in how many, is left to those.
 
+mod answers;
 mod bucket;
+mod failure;
 mod remains;
 mod store;
 mod trust;
@@ -11,6 +13,7 @@ use std::path::Path;
 
 use alibi_base::{BadInput, files};
 pub use bucket::{Bucket, Caller, S3};
+pub use failure::Failure;
 use serde::de::DeserializeOwned;
 pub use store::Ground;
 pub use store::{Store, version_of};

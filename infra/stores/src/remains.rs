@@ -58,6 +58,12 @@ impl S3 {
         self.delete(VERSIONS, versions).await
     }
 
+    /// Destroys all but the latest version of an object that is written again and again.
+    pub async fn destroy_old_versions(&self, key: &str) -> anyhow::Result<()> {
+        let (latest, old): (Vec<_>, _) = self.list(VERSIONS, key).await?.into_iter().partition(|it| it.is_latest);
+        if latest.is_empty() { Ok(()) } else { self.delete(VERSIONS, old).await }
+    }
+
     /// Destroys the uploads at or under a path that are due, by when they began.
     pub async fn abort_uploads(&self, path: &str, is_due: impl Fn(Option<&str>) -> bool) -> anyhow::Result<()> {
         let mut uploads = self.list(UPLOADS, path).await?;

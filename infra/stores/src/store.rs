@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use alibi_base::{BadInput, Hash, files, system};
@@ -18,7 +19,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::bucket::{silent, within};
-use crate::{Bucket, Caller, S3};
+use crate::{Bucket, Caller, Failure, S3};
 
 /// A call may take this long, and more for its bytes.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -57,6 +58,7 @@ pub struct Store {
     reads: Semaphore,
     /// How the last call failed, if it did.
     failure: Mutex<Option<(ErrorKind, Instant)>>,
+    lapses: AtomicU64,
     slow_until: Mutex<Instant>,
 }
 
@@ -87,6 +89,7 @@ impl Store {
             caller,
             reads,
             failure: None.into(),
+            lapses: 0.into(),
             slow_until: Instant::now().into(),
         })
     }
@@ -123,6 +126,16 @@ impl Store {
         others.into_iter().find(is_beside).unwrap_or(self).ground()
     }
 
+    /// Whether a write is known to be on disk when it returns. An S3 server may answer first.
+    pub fn syncs(&self) -> bool {
+        self.bucket.as_ref().is_none_or(|bucket| bucket.syncs)
+    }
+
+    /// How many calls have failed, and [shown no loss](Failure::shows_a_loss). What could not be read while this grew is unknown.
+    pub fn lapses(&self) -> u64 {
+        self.lapses.load(Relaxed)
+    }
+
     /// Whether its last call failed, a moment ago.
     pub fn is_failing(&self) -> bool {
         self.last_failure().is_some()
@@ -148,6 +161,7 @@ impl Store {
     ) -> io::Result<T> {
         let outcome = within(PATIENCE + Duration::from_secs(bytes / SLOWEST_BYTES_A_SECOND), call).await;
         let failure = outcome.as_ref().err().map(io::Error::kind).filter(|kind| *kind != ErrorKind::NotFound);
+        self.lapses.fetch_add(outcome.as_ref().is_err_and(|why| !Failure::of(why).shows_a_loss()).into(), Relaxed);
         *self.failure.lock() = failure.map(|kind| (kind, Instant::now()));
         outcome
     }
@@ -195,6 +209,7 @@ impl Store {
         let read = async |together: &[(String, Range<u64>)]| {
             let (_turn, key) = (self.reads.acquire().await, self.key(&together[0].0)?);
             if self.last_failure() == Some(ErrorKind::TimedOut) {
+                self.lapses.fetch_add(1, Relaxed);
                 return Err(silent());
             }
             let ranges = Vec::from_iter(together.iter().map(|(_, range)| range.clone()));
@@ -243,6 +258,12 @@ impl Store {
         Ok(version_of(&self.caller.wait_for(self.attempt(0, self.objects.head(&self.key(path)?)))?))
     }
 
+    /// Destroys the versions that a bucket may have kept of an object. What it has no time for is left to the next call.
+    pub fn remove_old_versions(&self, path: &str) -> io::Result<()> {
+        let (Some(s3), key) = (&self.s3, self.key(path)?) else { return Ok(()) };
+        self.caller.call(0, s3.destroy_old_versions(key.as_ref()))
+    }
+
     /// Destroys everything under a path, with any old versions of it.
     pub fn remove_all(&self, path: &str) -> io::Result<()> {
         let (key, folder) = (self.key(path)?, self.folder.as_ref().map(|folder| folder.join(path)));
@@ -289,7 +310,9 @@ mod tests {
                 let head =
                     Vec::from_iter(BufReader::new(&line).lines().map_while(Result::ok).take_while(|it| !it.is_empty()));
                 let answer = match head.first().is_some_and(|first| first.starts_with(&format!("GET /{start}"))) {
-                    true => "206 Partial Content\r\nContent-Length: 4\r\nContent-Range: bytes 0-3/4\r\n\r\nmark",
+                    true => {
+                        "206 Partial Content\r\nETag: 1\r\nContent-Length: 4\r\nContent-Range: bytes 0-3/4\r\n\r\nmark"
+                    }
                     false => "404 Not Found\r\nContent-Length: 0\r\n\r\n",
                 };
                 write!(line, "HTTP/1.1 {answer}").unwrap();
@@ -315,6 +338,33 @@ mod tests {
     }
 
     #[test]
+    fn only_the_old_versions_of_that_very_object_are_removed() {
+        let (server, (tell, deleted)) =
+            (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), std::sync::mpsc::channel());
+        let endpoint = format!("endpoint = 'http://{}'", server.local_addr().unwrap());
+        let version = |(key, id, is_latest)| {
+            format!("<Version><Key>{key}</Key><VersionId>{id}</VersionId><IsLatest>{is_latest}</IsLatest></Version>")
+        };
+        let versions = [("mark", 3, true), ("mark", 2, false), ("marker", 1, false)].map(version).concat();
+        std::thread::spawn(move || {
+            for mut line in server.incoming().flatten() {
+                let head =
+                    Vec::from_iter(BufReader::new(&line).lines().map_while(Result::ok).take_while(|it| !it.is_empty()));
+                let body = match head[0].strip_prefix("DELETE ") {
+                    Some(what) => tell.send(what.to_owned()).map(|()| String::new()).unwrap(),
+                    None => format!("<ListVersionsResult>{versions}</ListVersionsResult>"),
+                };
+                write!(line, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+                    .unwrap();
+            }
+        });
+        let bucket =
+            toml::from_str(&(endpoint + "\nname = 'n'\naccess_key_id = 'a'\nsecret_access_key = 's'")).unwrap();
+        Store::in_bucket(&bucket).unwrap().remove_old_versions("mark").unwrap();
+        assert_eq!(Vec::from_iter(deleted.try_iter()), ["/n/mark?versionId=2 HTTP/1.1"]);
+    }
+
+    #[test]
     fn a_bucket_is_read_for_as_long_as_its_bytes_keep_coming() {
         let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let endpoint = format!("endpoint = 'http://{}'", server.local_addr().unwrap());
@@ -323,8 +373,11 @@ mod tests {
         std::thread::spawn(move || {
             let (mut line, _) = server.accept().unwrap();
             BufReader::new(&line).lines().find(|header| header.as_ref().unwrap().is_empty());
-            write!(line, "HTTP/1.1 206 Partial Content\r\nContent-Length: 7\r\nContent-Range: bytes 0-6/7\r\n\r\n")
-                .unwrap();
+            write!(
+                line,
+                "HTTP/1.1 206 Partial Content\r\nETag: 1\r\nContent-Length: 7\r\nContent-Range: bytes 0-6/7\r\n\r\n"
+            )
+            .unwrap();
             for byte in b"receipt" {
                 std::thread::sleep(PATIENCE / 6);
                 line.write_all(&[*byte]).unwrap();
