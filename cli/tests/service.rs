@@ -69,6 +69,18 @@ fn a_unit_lets_its_node_listen_where_it_must_and_see_its_own_folder() {
 }
 
 #[test]
+fn a_unit_hides_no_store_in_a_temporary_folder() {
+    let (root, store) = (tempfile::tempdir_in("/dev/shm").unwrap(), tempfile::tempdir_in("/var/tmp").unwrap());
+    ["units", "mail"].iter().for_each(|name| fs::create_dir(root.path().join(name)).unwrap());
+    for (folders, is_private) in [(vec![], true), (vec![store.path()], false)] {
+        fs::write(root.path().join("stores.toml"), format!("folders = {folders:?}")).unwrap();
+        assert!(service(root.path(), &["--inbox", "mail", "--stores", "stores.toml"]).status.success());
+        let unit = fs::read_to_string(root.path().join("units/alibi-inbox.service")).unwrap();
+        assert!(unit.contains(&format!("\nPrivateTmp={is_private}\n")), "{unit}");
+    }
+}
+
+#[test]
 fn no_node_runs_in_another_users_home() {
     let root = host(&["theirs"]);
     let (home, key) = (root.path().join("theirs"), root.path().join("theirs/identity.key"));

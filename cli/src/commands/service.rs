@@ -18,7 +18,7 @@ use walkdir::{DirEntry, WalkDir};
 const PROGRAMS: [&str; 6] = ["directory", "log", "planner", "relay", "endpoint", "witness"];
 /// A unit hides these from its node.
 const HIDDEN: [&str; 3] = ["/home", "/root", "/run/user"];
-/// It hides these too, unless the node's own folder is there.
+/// It hides these too, unless the node needs a path there.
 const TEMPORARY: [&str; 2] = ["/tmp", "/var/tmp"];
 /// An inbox speaks TCP, so its metrics need a port of their own.
 const INBOX_METRICS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7790);
@@ -49,6 +49,8 @@ struct Unit {
     folder: String,
     /// Lines that let it write to other folders, any of which may be missing.
     stores: String,
+    /// Every path that its node needs.
+    paths: Vec<String>,
     arguments: String,
     metrics: Option<SocketAddr>,
 }
@@ -68,9 +70,9 @@ pub fn run(asked: Service) -> anyhow::Result<ExitCode> {
         }
     }
     for unit in units {
-        let (file, Unit { name, folder, stores, arguments, .. }) = (unit.file(), unit);
+        let (file, Unit { name, folder, stores, paths, arguments, .. }) = (unit.file(), unit);
         let text = include_str!("node.service").replace("{name}", &name).replace("{folder}", &folder);
-        let is_temporary = TEMPORARY.iter().any(|temporary| Path::new(&folder).starts_with(temporary));
+        let is_temporary = paths.iter().any(|path| TEMPORARY.iter().any(|it| Path::new(path).starts_with(it)));
         let text = text.replace("{private_tmp}", &(!is_temporary).to_string());
         let text = text.replace("{program}", program());
         let text = text.replace("{arguments}", &arguments).replace("{stores}", &stores);
@@ -169,29 +171,37 @@ impl Unit {
         let option = metrics.map(|address| format!(" --metrics {address}")).unwrap_or_default();
         let arguments = format!("{} --home {folder}{option}", node.map_or("relay", |(program, _)| program));
         let archive = alibi_log::archiving::Settings::of(&Home::new(home))?;
-        let stores = writable(&archive.map(|archive| archive.folders).unwrap_or_default())?;
-        Ok(Self { name, folder, stores, arguments, metrics })
+        let stores = lasting_paths(&archive.map(|archive| archive.folders).unwrap_or_default())?;
+        let paths = stores.iter().chain([&folder]).cloned().collect();
+        Ok(Self { name, folder, stores: writable(&stores), paths, arguments, metrics })
     }
 
     fn of_inbox(folder: &Path, Service { stores, listen, guests, .. }: &Service) -> Result<Self, BadInput> {
         let folder = lasting_path(folder)?;
-        let list = stores.as_deref().map(lasting_path).transpose()?.map(|list| format!(" --stores {list}"));
-        let others = stores.as_deref().map(alibi_inbox::listed_folders).transpose()?.unwrap_or_default();
-        let (list, guests) = (list.unwrap_or_default(), guests.typed());
+        let list = stores.as_deref().map(lasting_path).transpose()?;
+        let others =
+            lasting_paths(&stores.as_deref().map(alibi_inbox::listed_folders).transpose()?.unwrap_or_default())?;
+        let paths = others.iter().chain(&list).chain([&folder]).cloned().collect();
+        let (list, guests) = (list.map(|list| format!(" --stores {list}")).unwrap_or_default(), guests.typed());
         // To systemd, the % before an IPv6 zone would start a specifier.
         let listen = listen.map(|address| format!(" --listen {address}").replace('%', "%%")).unwrap_or_default();
         Ok(Self {
             name: "inbox".into(),
             arguments: format!("inbox --folder {folder}{list}{listen}{guests} --metrics {INBOX_METRICS}"),
-            stores: writable(&others)?,
+            stores: writable(&others),
+            paths,
             folder,
             metrics: Some(INBOX_METRICS),
         })
     }
 }
 
-fn writable(folders: &[PathBuf]) -> Result<String, BadInput> {
-    folders.iter().map(|folder| Ok(format!("\nReadWritePaths=-{}", lasting_path(folder)?))).collect()
+fn writable(folders: &[String]) -> String {
+    folders.iter().map(|folder| format!("\nReadWritePaths=-{folder}")).collect()
+}
+
+fn lasting_paths(folders: &[PathBuf]) -> Result<Vec<String>, BadInput> {
+    folders.iter().map(|folder| lasting_path(folder)).collect()
 }
 
 /// A folder's whole path, if a unit can name it without quoting, and its node can see it.
