@@ -45,7 +45,7 @@ pub enum Task {
         #[arg(long, value_name = "DIR")]
         to: PathBuf,
     },
-    /// Give an inbox's stores all that a backup has and they lack; the inbox may be running
+    /// Give an inbox's stores all that a backup has and they have lost; the inbox may be running
     Restore {
         #[command(flatten)]
         inbox: Whereabouts,
@@ -103,6 +103,15 @@ pub fn run(Command::Inbox { task, folder, stores, listen, guests }: Command) -> 
     })
 }
 
+fn tell_of_removed(count: u64) -> std::io::Result<()> {
+    if count > 0 {
+        let items_were = counted_as(count, "item that was", "items that were");
+        let advice = "`alibi inbox remove`, with the backup as --folder, destroys those";
+        writeln!(stdout(), "The backup also has {items_were} removed, which no restore brings back: {advice}.")?;
+    }
+    Ok(())
+}
+
 impl Task {
     fn run(self) -> anyhow::Result<ExitCode> {
         match self {
@@ -110,6 +119,7 @@ impl Task {
                 let done = backup::back_up(&inbox.folder, inbox.stores.as_deref(), &to)?;
                 let (held, new) = (counted(done.held, "item"), counted_as(done.copied, "is", "are"));
                 writeln!(stdout(), "The backup holds {held}, of which {new} new.")?;
+                tell_of_removed(done.removed)?;
                 anyhow::ensure!(
                     done.changed.is_empty(),
                     "it lacks {}, whose every copy is changed or damaged. Restore another backup, or else accept the \
@@ -123,6 +133,7 @@ impl Task {
                 let done = backup::restore(&inbox.folder, inbox.stores.as_deref(), &from)?;
                 let (held, copies) = (counted(done.held, "item"), counted_as(done.copied, "copy", "copies"));
                 writeln!(stdout(), "Every store has the backup's {held}, after {copies}.")?;
+                tell_of_removed(done.removed)?;
             }
             Self::Remove { inbox, items } => {
                 inbox.check_owner()?;

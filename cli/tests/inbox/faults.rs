@@ -270,8 +270,11 @@ fn a_full_store_costs_no_answer_and_is_not_taken_for_whole() {
     assert!(failures.is_empty(), "{failures:?}");
     site.kill("a");
     site.program = THIS_BUILD.into();
+    // The small disk has gone with its namespace, so `c` is now a bare mount point.
+    fs::write(site.path("stores.toml"), "folders = ['b', 'c', 'd']").unwrap();
     start(&mut site, "a", PORT);
-    await_copies(&site, &FOLDERS, &stored);
+    await_copies(&site, &["a", "b", "d"], &stored);
+    assert_eq!(site.path("c").read_dir().unwrap().count(), 0);
 }
 
 #[test]

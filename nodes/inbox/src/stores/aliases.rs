@@ -18,7 +18,7 @@ impl Stores {
         };
         let written = each(self.all().filter(|_| all > 1).collect(), |member, path| member.medium.write(path, b""));
         let firsts = self.start(written.clone(), Wait::SPAN, move |index, member| {
-            Ok((0..index).find(|&earlier| member.medium.version(&path(earlier)).is_ok()))
+            Ok((0..index).find(|&earlier| matches!(member.medium.has_note(&path(earlier)), Ok(true))))
         });
         let aliases = Vec::from_iter(firsts.filter_map(|(index, first)| Some((index, first.ok()??))));
         each(written, |member, path| member.medium.remove(path));

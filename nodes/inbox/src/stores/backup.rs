@@ -1,7 +1,9 @@
 //! A backup is one more store, which is refilled only when asked. Restoring refills the others from it.
 //!
-//! Both only add, so neither needs the inbox to stop, and an old backup takes nothing away.
+//! Both only add, so neither needs the inbox to stop, and an old backup takes nothing away. Nor does it undo a removal.
 
+use std::collections::BTreeSet;
+use std::io;
 use std::path::Path;
 
 use alibi_base::files;
@@ -10,17 +12,21 @@ use anyhow::{Context, bail, ensure};
 
 use super::calls::Wait;
 use super::stock::{Holding, Standing, Stock, are_enough};
+use super::survey::Want;
 use super::{Stores, Survey, in_folder};
-use crate::item::Name;
+use crate::item::{KINDS, Name};
 
 /// Marks a folder as a backup.
 const MARK: &str = "backup";
+/// Has an empty file for each item that was removed after the backup had copied it. The copy stays, and is never restored.
+const REMOVED: &str = "removed";
 
 pub struct Outcome {
     /// The copies that were made.
     pub copied: u64,
-    /// The items that the backup holds.
+    /// The items that the backup holds, and besides those the ones that it still has although they were removed.
     pub held: u64,
+    pub removed: u64,
     /// The items that the stores have recorded, but only changed or damaged copies of, and which the backup lacks.
     /// Those whose loss was accepted are left out.
     pub changed: Vec<Name>,
@@ -38,7 +44,7 @@ pub fn back_up(folder: &Path, list: Option<&Path>, backup: &Path) -> anyhow::Res
     stores.with_backup(backup)?.back_up()
 }
 
-/// Gives every store all that the backup has, even what has been removed since.
+/// Gives every store all that the backup has, but for what has been removed since.
 pub fn restore(folder: &Path, list: Option<&Path>, backup: &Path) -> anyhow::Result<Outcome> {
     if !is_a_backup(backup)? {
         return Err(files::blame(backup, "is no backup of an inbox").into());
@@ -95,29 +101,46 @@ impl Stores {
             );
         }
         // The second round has learnt which copies are bad.
-        let round = |survey: &Survey| self.give(survey, last, survey.wants_despite_removal(last, |_| true));
+        let round = |survey: &Survey| {
+            let (mut wants, removed) = (survey.wants_despite_removal(last, |_| true), survey.removed_by_most(last));
+            wants.retain(|want| !matches!(want, Want::Copy(name) if removed.contains(name)));
+            self.give(survey, last, wants)
+        };
         let (copied, second) = (round(&first).copied, round(&self.survey()));
         ensure!(second.failed == 0, "{} could not be copied", counted(second.failed, "item"));
 
         let after = self.survey();
         let saved = after.backup()?;
-        let missed = Vec::from_iter(first.names().into_iter().filter(|name| !saved.has_copy(name)));
+        let (noted, removed) = (self.removed_since_backup()?, after.removed());
+        let note = |name: &Name| self.0[last].medium.write(&format!("{REMOVED}/{name}"), b"");
+        removed.iter().filter(|name| saved.has_copy(name) && !noted.contains(name)).try_for_each(|name| note(name))?;
+        let by_most = after.removed_by_most(last);
+        let missed =
+            Vec::from_iter(first.names().into_iter().filter(|it| !saved.has_copy(it) && !by_most.contains(it)));
         let unread = missed.iter().filter(|name| !after.shows_that_no_store_has(name)).count();
         ensure!(unread == 0, "{} in no store that can be read", counted_as(unread, "item is", "items are"));
-        let unfounded = Vec::from_iter(read.iter().copied().filter(|standing| *standing != Standing::Founded));
-        if let Some(unread) = (0..last).find(|&index| {
-            matches!(first.standing(index), None | Some(Standing::Blank)) && !are_enough(&unfounded, last)
-        }) {
+        // One of those that were read may have gone back to an old disk, and nothing in a store shows that.
+        if let Some(unread) = (0..last).find(|&index| matches!(first.standing(index), None | Some(Standing::Blank))) {
             bail!(
-                "{} has not been read since the other stores were empty, so it may have items that the backup lacks; \
-                 all others were copied",
+                "{} cannot be read, or is empty, so it may have items that the backup lacks; all others were copied",
                 self.0[unread].label
             );
         }
         let losses = self.losses(&after);
         let is_changed = |name: &&Name| losses.contains(name) && after.count(name, Holding::Spoilt) > 0;
-        let (held, changed) = (saved.copies().count() as u64, missed.into_iter().filter(is_changed).cloned().collect());
-        Ok(Outcome { copied: copied + second.copied, held, changed })
+        let changed = missed.into_iter().filter(is_changed).cloned().collect();
+        Ok(Outcome {
+            changed,
+            ..Outcome::of(copied + second.copied, saved, |it| removed.contains(it) || noted.contains(it))
+        })
+    }
+
+    fn removed_since_backup(&self) -> io::Result<BTreeSet<Name>> {
+        let (backup, mut names) = (&self.0[self.0.len() - 1].medium, BTreeSet::new());
+        for kind in KINDS {
+            names.extend(backup.list(&format!("{REMOVED}/{kind}"))?.iter().filter_map(|own| Name::under(kind, own)));
+        }
+        Ok(names)
     }
 
     fn fill_stores(&self) -> anyhow::Result<Outcome> {
@@ -125,24 +148,47 @@ impl Stores {
         self.all().for_each(|index| _ = self.inspect(&found, index));
         let survey = self.survey();
         let saved = survey.backup()?;
-        let give = |index| self.give(&survey, index, survey.wants_despite_removal(index, |name| saved.has_copy(name)));
+        let (noted, in_stores) = (self.removed_since_backup()?, survey.removed());
+        let is_removed = |name: &Name| noted.contains(name) || in_stores.contains(name);
+        let give = |index| {
+            let wants = survey.wants_despite_removal(index, |name| saved.has_copy(name) && !is_removed(name));
+            let unless_removed = |want| match want {
+                Want::Copy(name) if is_removed(&name) => Want::NoteOfRemoval(name),
+                want => want,
+            };
+            self.give(&survey, index, wants.into_iter().map(unless_removed).collect())
+        };
         let filled = Vec::from_iter(stores.map(give));
         for (index, filled) in filled.iter().enumerate() {
             let store = &self.0[index].label;
             ensure!(survey.0[index].is_ok(), "{store} cannot be read, so it was not restored; the others were");
             ensure!(filled.failed == 0, "{} could not be copied to {store}", counted(filled.failed, "item"));
         }
-        let spoilt = saved.recorded.iter().filter(|name| !survey.accounts_for(name)).count();
+        let spoilt = saved.recorded.iter().filter(|name| !survey.accounts_for(name) && !is_removed(name)).count();
         let items_are = counted_as(spoilt, "item is", "items are");
         ensure!(spoilt == 0, "{items_are} damaged or gone in the backup, and in no store; the rest were restored");
         let copied = filled.iter().map(|filled| filled.copied).sum();
-        Ok(Outcome { copied, held: saved.copies().count() as u64, changed: Vec::new() })
+        Ok(Outcome::of(copied, saved, is_removed))
+    }
+}
+
+impl Outcome {
+    fn of(copied: u64, saved: &Stock, is_removed: impl Fn(&Name) -> bool) -> Self {
+        let removed = saved.copies().filter(|name| is_removed(name)).count() as u64;
+        Self { copied, held: saved.copies().count() as u64 - removed, removed, changed: Vec::new() }
     }
 }
 
 impl Survey {
     fn backup(&self) -> anyhow::Result<&Stock> {
         self.0.last().and_then(|stock| stock.as_ref().ok()).context("the backup cannot be read")
+    }
+
+    /// The items that most stores have removed, or that one has and no other has a copy of. The backup has no say.
+    fn removed(&self) -> BTreeSet<&Name> {
+        let stores = || self.0[..self.0.len() - 1].iter().flatten();
+        let noted = stores().flat_map(|stock| &stock.removed).filter(|name| !stores().any(|it| it.has_copy(name)));
+        noted.chain(self.removed_by_most(self.0.len() - 1)).collect()
     }
 
     /// That takes every store's word, or a majority's that the item was removed.

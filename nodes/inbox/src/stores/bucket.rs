@@ -99,6 +99,13 @@ impl Medium for Bucket {
         Ok(version_of(&self.caller.call(0, self.s3.objects.head(&key(path)?))?))
     }
 
+    fn has_note(&self, path: &str) -> io::Result<bool> {
+        match unless_gone(self.caller.call(0, self.s3.objects.head(&key(path)?)))? {
+            Some(note) if note.size > 0 => Err(io::Error::other("it gives something else in place of an empty file")),
+            note => Ok(note.is_some()),
+        }
+    }
+
     fn remove(&self, path: &str) -> io::Result<()> {
         for path in self.list(path)?.iter().map(|inside| format!("{path}/{inside}")).chain([path.to_owned()]) {
             unless_gone(self.caller.call(0, self.s3.objects.delete(&key(&path)?)))?;
@@ -129,6 +136,7 @@ impl Medium for Bucket {
             |begun: jiff::Timestamp| begun.duration_until(jiff::Timestamp::now()).as_secs() > SAFE.as_secs() as i64;
         let is_abandoned = |begun: Option<&str>| begun.and_then(|it| it.parse().ok()).is_some_and(is_old);
         self.caller.call(LISTING_BYTES, self.s3.abort_uploads(FILES, is_abandoned)).ok();
+        self.caller.call(LISTING_BYTES, self.s3.destroy_old_versions(TRIAL)).ok();
     }
 }
 

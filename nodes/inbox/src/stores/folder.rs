@@ -11,9 +11,11 @@ use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use alibi_base::{Hash, files};
+use parking_lot::Mutex;
 
 use super::medium::Medium;
-use super::member::{BUFFER_BYTES, verify};
+use super::member::{BUFFER_BYTES, FORMAT_FILE, verify};
+use super::mounts::mount_of;
 use crate::abandoned::{self, SAFE};
 use crate::disk::{RESERVED_BYTES, free_bytes, make_folder, set_aside, sync, try_writing_in};
 use crate::item::{FILES, MESSAGES, Name};
@@ -23,11 +25,33 @@ use alibi_protocol::upload::{Manifest, file_name};
 /// Holds copies of files while they are being made.
 const INCOMING: &str = "incoming";
 
-pub struct Folder(pub PathBuf);
+pub struct Folder {
+    root: PathBuf,
+    mount: Mutex<Option<PathBuf>>,
+}
 
 impl Folder {
+    pub fn new(root: PathBuf) -> Self {
+        Self { root, mount: None.into() }
+    }
+
+    /// Fails at a bare mount point.
+    fn check_mount(&self) -> io::Result<()> {
+        if self.root.join(FORMAT_FILE).try_exists()? {
+            return Ok(());
+        }
+        let known = self.mount.lock().clone();
+        match (known, mount_of(&self.root)?) {
+            (Some(known), now) if known != now && known.starts_with(&now) => Err(io::Error::other(format!(
+                "no disk is mounted at {} any more: mount one, or list another folder in its place",
+                known.display()
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     fn file(&self, path: &str) -> io::Result<File> {
-        let path = self.0.join(path);
+        let path = self.root.join(path);
         // Opening a pipe would wait for ever.
         if !path.metadata()?.is_file() {
             return Err(ErrorKind::NotFound.into());
@@ -37,7 +61,7 @@ impl Folder {
 
     /// Makes way for an item, and returns whether it is still needed. What is in its place may be an editor's work.
     fn make_way(&self, name: &Name, manifest: &Manifest) -> io::Result<bool> {
-        let place = self.0.join(name.to_string());
+        let place = self.root.join(name.to_string());
         if !place.try_exists()? {
             return Ok(true);
         }
@@ -49,27 +73,27 @@ impl Folder {
     }
 
     fn write_file(&self, name: &Name, manifest: &Manifest, source: &mut dyn Read) -> io::Result<()> {
-        make_folder(&self.0.join(INCOMING))?;
-        if free_bytes(&self.0)? < manifest.size.saturating_add(RESERVED_BYTES) {
+        make_folder(&self.root.join(INCOMING))?;
+        if free_bytes(&self.root)? < manifest.size.saturating_add(RESERVED_BYTES) {
             return Err(ErrorKind::StorageFull.into());
         }
         let private = fs::Permissions::from_mode(0o700);
         let draft = tempfile::Builder::new()
             .prefix(&draft_prefix(name.to_string().as_ref()))
             .permissions(private)
-            .tempdir_in(self.0.join(INCOMING))?;
+            .tempdir_in(self.root.join(INCOMING))?;
         let mut file = File::create(draft.path().join(file_name(&manifest.name)))?;
         io::copy(&mut BufReader::with_capacity(BUFFER_BYTES, source), &mut file)?;
         file.sync_all()?;
         files::write_toml(&draft.path().join(MANIFEST), manifest)?;
-        make_folder(&self.0.join(FILES))?;
+        make_folder(&self.root.join(FILES))?;
         if self.make_way(name, manifest)?
-            && let Err(error) = fs::rename(draft.path(), self.0.join(name.to_string()))
+            && let Err(error) = fs::rename(draft.path(), self.root.join(name.to_string()))
         {
             // Another inbox may have just brought the same file.
             verify(self, name, manifest).or(Err(error))?;
         }
-        sync(&self.0.join(FILES))
+        sync(&self.root.join(FILES))
     }
 }
 
@@ -89,17 +113,21 @@ impl Medium for Folder {
     }
 
     fn place(&self) -> String {
-        let resolved = |known: &Path| Some(known.canonicalize().ok()?.join(self.0.strip_prefix(known).ok()?));
-        let path = self.0.ancestors().find_map(resolved).unwrap_or_else(|| self.0.clone());
+        let resolved = |known: &Path| Some(known.canonicalize().ok()?.join(self.root.strip_prefix(known).ok()?));
+        let path = self.root.ancestors().find_map(resolved).unwrap_or_else(|| self.root.clone());
         PathBuf::from_iter(path.components()).display().to_string()
     }
 
     fn folder(&self) -> Option<&Path> {
-        Some(&self.0)
+        Some(&self.root)
+    }
+
+    fn mount(&self) -> Option<&Mutex<Option<PathBuf>>> {
+        Some(&self.mount)
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
-        let entries = unless_gone(self.0.join(path).read_dir())?.into_iter().flatten();
+        let entries = unless_gone(self.root.join(path).read_dir())?.into_iter().flatten();
         entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
@@ -113,18 +141,20 @@ impl Medium for Folder {
     }
 
     fn version(&self, path: &str) -> io::Result<Hash> {
-        let file = self.0.join(path).metadata()?;
+        let file = self.root.join(path).metadata()?;
         Ok(Hash::of("alibi file version", &(file.ino(), file.len(), file.ctime(), file.ctime_nsec())))
     }
 
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
-        let path = self.0.join(path);
+        self.check_mount()?;
+        let path = self.root.join(path);
         make_folder(files::folder_of(&path))?;
         files::write_durably(&path, bytes)
     }
 
     fn make_place(&self, path: &str) -> io::Result<()> {
-        make_folder(&self.0.join(path))
+        self.check_mount()?;
+        make_folder(&self.root.join(path))
     }
 
     fn remove_drafts(&self, names: &[Name]) -> io::Result<()> {
@@ -134,16 +164,17 @@ impl Medium for Folder {
             self.list(folder)?
                 .iter()
                 .filter(is_theirs)
-                .try_for_each(|it| remove_whole(&self.0.join(folder).join(it)))?;
+                .try_for_each(|it| remove_whole(&self.root.join(folder).join(it)))?;
         }
         Ok(())
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
-        remove_whole(&self.0.join(path))
+        remove_whole(&self.root.join(path))
     }
 
     fn write_item(&self, name: &Name, manifest: &Manifest, source: &mut dyn Read) -> io::Result<()> {
+        self.check_mount()?;
         if name.is(FILES) {
             return self.write_file(name, manifest, source);
         }
@@ -152,7 +183,7 @@ impl Medium for Folder {
         if !self.make_way(name, manifest)? {
             return Ok(());
         }
-        let path = self.0.join(name.to_string());
+        let path = self.root.join(name.to_string());
         let folder = files::folder_of(&path);
         make_folder(folder)?;
         let mut draft = tempfile::NamedTempFile::with_prefix_in(draft_prefix(&path), folder)?;
@@ -162,12 +193,12 @@ impl Medium for Folder {
     }
 
     fn try_writing(&self) -> io::Result<()> {
-        make_folder(&self.0.join(MESSAGES))?;
-        try_writing_in(&self.0.join(MESSAGES))
+        self.make_place(MESSAGES)?;
+        try_writing_in(&self.root.join(MESSAGES))
     }
 
     fn tidy(&self) {
-        let drafts = abandoned::by_idleness(&self.0.join(INCOMING)).unwrap_or_default();
+        let drafts = abandoned::by_idleness(&self.root.join(INCOMING)).unwrap_or_default();
         drafts.iter().filter(|(idle, _)| *idle >= SAFE).for_each(|(_, draft)| drop(fs::remove_dir_all(draft)));
     }
 }

@@ -115,9 +115,10 @@ fn read(member: &Member, known: &Known, before: &[Arc<Parcel>]) -> io::Result<(L
         let met = known.lock().get(name).cloned();
         parcels.extend(match met.map_or_else(|| member.read_record(name).map(|it| meet(known, name, it)), Ok) {
             Ok(parcel) => parcel,
+            Err(why) if !member.is_to_blame(&why) => return Err(why),
             Err(_) => {
                 is_whole = false;
-                member.probe().map(|_| None)?
+                None
             }
         });
     }

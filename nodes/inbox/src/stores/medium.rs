@@ -2,11 +2,13 @@
 
 use std::io::{self, Read};
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use alibi_base::Hash;
+use parking_lot::Mutex;
 
 use crate::item::Name;
+use crate::partial::unless_gone;
 use alibi_protocol::upload::Manifest;
 
 /// Paths are relative to the store. A failed write leaves no part of itself.
@@ -16,6 +18,11 @@ pub trait Medium: Send + Sync {
 
     /// Its path, if it is a folder.
     fn folder(&self) -> Option<&Path> {
+        None
+    }
+
+    /// If it is a folder: where its disk was last known to be [mounted](super::mounts).
+    fn mount(&self) -> Option<&Mutex<Option<PathBuf>>> {
         None
     }
 
@@ -30,6 +37,11 @@ pub trait Medium: Send + Sync {
 
     /// Changes whenever the path is written. It fails as [`Self::open`] does.
     fn version(&self, path: &str) -> io::Result<Hash>;
+
+    /// Whether it has a note, which is an empty file.
+    fn has_note(&self, path: &str) -> io::Result<bool> {
+        Ok(unless_gone(self.version(path))?.is_some())
+    }
 
     /// Just these bytes, or else it fails.
     fn read_span(&self, path: &str, span: Range<u64>) -> io::Result<Vec<u8>>;

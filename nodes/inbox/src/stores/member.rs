@@ -6,11 +6,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alibi_base::Hash;
+use alibi_stores::Failure;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::flaws::{FLAWS, Flaw, Notes, subject_of};
 use super::medium::Medium;
+use super::mounts::mount_of;
 use super::pace::Pace;
 use super::released;
 use super::stock::{Standing, Stock};
@@ -74,11 +76,25 @@ impl Member {
 
     /// Whether it has a mark. That takes a store which works no time.
     pub fn probe(&self) -> io::Result<bool> {
-        self.has(FORMAT_FILE)
+        Ok(unless_gone(self.medium.version(FORMAT_FILE))?.is_some())
     }
 
-    fn has(&self, path: &str) -> io::Result<bool> {
-        Ok(unless_gone(self.medium.version(path))?.is_some())
+    /// Whether it shows, just now, that it is one of an inbox's stores. Only then does a failure say anything of a copy.
+    fn is_itself(&self) -> bool {
+        let has_records = || self.medium.list(KEPT).is_ok_and(|kinds| !kinds.is_empty());
+        self.read_mark().is_ok_and(|mark| mark.is_some() || has_records())
+    }
+
+    /// Learns where a folder is mounted, if it has its mark all the while.
+    pub fn find_mount(&self) -> io::Result<()> {
+        if let Some((folder, known)) = self.medium.folder().zip(self.medium.mount())
+            && self.probe()?
+            && let mount = mount_of(folder)?
+            && self.probe()?
+        {
+            *known.lock() = Some(mount);
+        }
+        Ok(())
     }
 
     /// `None` if it has no mark, or a damaged one.
@@ -105,7 +121,8 @@ impl Member {
         KINDS.iter().try_for_each(|kind| self.medium.make_place(&format!("{TAKEN}/{kind}")))?;
         self.medium.make_place(FLAWS)?;
         let proviso = if standing == Standing::Founded { FOUNDED } else { "" };
-        self.medium.write(FORMAT_FILE, format!("{FORMAT}{proviso}\n").as_bytes())
+        self.medium.write(FORMAT_FILE, format!("{FORMAT}{proviso}\n").as_bytes())?;
+        self.find_mount()
     }
 
     pub fn take_stock(&self) -> io::Result<Stock> {
@@ -245,7 +262,7 @@ impl Member {
     }
 
     pub fn notes_removal(&self, name: &Name) -> io::Result<bool> {
-        self.has(&format!("{TAKEN}/{name}"))
+        self.medium.has_note(&format!("{TAKEN}/{name}"))
     }
 
     pub fn note_removal(&self, name: &Name) -> io::Result<()> {
@@ -254,7 +271,7 @@ impl Member {
 
     /// Whether the item was ever removed.
     pub fn is_spent(&self, name: &Name) -> io::Result<bool> {
-        Ok(self.notes_removal(name)? || self.has(&format!("{SPENT}/{name}"))?)
+        Ok(self.notes_removal(name)? || self.medium.has_note(&format!("{SPENT}/{name}"))?)
     }
 
     pub fn spend(&self, name: &Name) -> io::Result<()> {
@@ -285,26 +302,36 @@ impl Member {
     }
 
     /// Reads an item and its record through, and remembers how they were. Returns about how many bytes that was.
+    ///
+    /// A copy is blamed only if it fails twice, and the store is itself after each time.
     pub fn inspect(&self, name: &Name) -> u64 {
         let dated = |path: String| (path.clone(), self.medium.version(&path).ok());
-        let (mut read, mut size) = (vec![dated(format!("{KEPT}/{name}"))], 0);
-        let verdict = self.read_record(name).and_then(|manifest| {
-            read.push(dated(name.path(&manifest)));
-            size = manifest.size.min(MAX_FILE_BYTES);
-            verify(&*self.medium, name, &manifest)
-        });
-        match verdict {
-            Ok(()) => _ = self.flaws.lock().remove(name),
-            // The fault is the store's, and says nothing of this copy.
-            Err(_) if self.probe().is_err() => return 0,
-            Err(error) => {
-                let is_gone = matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory);
-                if self.flaws.lock().insert(name.clone(), Flaw { is_gone, read }).is_none() && !is_gone {
-                    tracing::warn!(store = self.label, %name, %error, "a copy is damaged or changed");
+        let (mut size, mut is_last) = (0, false);
+        loop {
+            let mut read = vec![dated(format!("{KEPT}/{name}"))];
+            let verdict = self.read_record(name).and_then(|manifest| {
+                read.push(dated(name.path(&manifest)));
+                size = manifest.size.min(MAX_FILE_BYTES);
+                verify(&*self.medium, name, &manifest)
+            });
+            match verdict {
+                Ok(()) => _ = self.flaws.lock().remove(name),
+                Err(error) if !self.is_to_blame(&error) => return 0,
+                Err(_) if !std::mem::replace(&mut is_last, true) => continue,
+                Err(error) => {
+                    let is_gone = Failure::of(&error) == Failure::Absent;
+                    if self.flaws.lock().insert(name.clone(), Flaw { is_gone, read }).is_none() && !is_gone {
+                        tracing::warn!(store = self.label, %name, %error, "a copy is damaged or changed");
+                    }
                 }
             }
+            return size;
         }
-        size
+    }
+
+    /// Whether a read that has just failed so tells against the copy, and not against the store or this host.
+    pub fn is_to_blame(&self, error: &io::Error) -> bool {
+        Failure::of(error) != Failure::Unheard && self.is_itself()
     }
 }
 

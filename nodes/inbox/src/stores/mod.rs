@@ -14,6 +14,7 @@ mod listing;
 mod losses;
 mod medium;
 mod member;
+mod mounts;
 mod pace;
 mod parcels;
 mod refill;
@@ -78,7 +79,7 @@ fn read_list(list: &Path) -> Result<Listed, BadInput> {
 
 fn in_folder(path: &Path) -> io::Result<Arc<Member>> {
     let path = std::path::absolute(path)?;
-    Ok(Member::new(path.display().to_string(), Folder(path)))
+    Ok(Member::new(path.display().to_string(), Folder::new(path)))
 }
 
 impl Stores {
@@ -104,7 +105,10 @@ impl Stores {
                 None => (places.push(place), members.push(member)),
             };
         }
-        Ok(Self(members))
+        let stores = Self(members);
+        let marks = stores.ask(Wait::TRIFLE, |_, member| member.medium.folder().map_or(Ok(true), |_| member.probe()));
+        stores.recall_mounts(|index| !matches!(marks[index], Ok(true)));
+        Ok(stores)
     }
 
     /// The same, for a command that must not take a mistyped folder for an empty inbox.

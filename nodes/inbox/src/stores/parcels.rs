@@ -5,6 +5,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use alibi_base::Hash;
@@ -118,17 +119,23 @@ impl Parcels {
         let mut order = Vec::from_iter(copies.iter().map(|(store, _)| *store));
         order.dedup();
         order.sort_by_key(|store| Some(*store) != favoured);
+        let (flawed, count) = (Arc::new(AtomicUsize::new(0)), copies.len());
+        let blamed = flawed.clone();
         let read_from = move |store, member: &Member| {
             let read_copy = |(_, parcel): &(usize, Arc<Parcel>)| {
                 let path = parcel.name.path(&parcel.manifest);
                 let read = read(&parcel.manifest, &|span| member.medium.read_span(&path, span));
-                read.inspect_err(|_| _ = member.inspect(&parcel.name)).ok()
+                let blame = |why: &io::Error| {
+                    blamed.fetch_add(member.is_to_blame(why).into(), Relaxed);
+                    member.inspect(&parcel.name);
+                };
+                read.inspect_err(blame).ok()
             };
             Ok(copies.iter().filter(|copy| copy.0 == store).find_map(read_copy).ok_or(io::ErrorKind::NotFound)?)
         };
         let Some((store, bytes)) = self.stores.ask_in_turn(order.clone(), Wait::SPAN, read_from) else {
             self.latest.lock().take();
-            return Err(Failure::NoCopy);
+            return Err(if flawed.load(Relaxed) == count { Failure::NoCopy } else { Failure::StoresUnread });
         };
         if store != order[0] {
             *self.favoured.lock() = Some((store, Instant::now()));

@@ -59,7 +59,7 @@ impl Stores {
         if filled.copied > 0 {
             tracing::info!(store, items = filled.copied, "refilled a store");
         }
-        if let Err(error) = self.mark_if_caught_up(muster, index) {
+        if let Err(error) = self.mark_if_caught_up(muster, index).and_then(|()| self.note_mounts(index)) {
             tracing::warn!(store, %error, "cannot mark a store");
         }
     }
@@ -79,6 +79,7 @@ impl Stores {
                 Ok(1)
             }
             Want::NoteOfRemoval(name) => member.note_removal(name).map(|()| 0),
+            Want::Removal(name) => member.note_removal(name).and_then(|()| member.heed_removal(name)).map(|_| 0),
         };
         let tally = Mutex::new((Filled::default(), None));
         let give_all = |wants: Vec<Want>| {

@@ -1,13 +1,14 @@
 //! Removing items on purpose. An item that is gone in any other way is lost.
 //!
 //! A note of removal may linger in a backup, or on a disk that comes back. So that it can hide no loss, its name is
-//! never confirmed again: a file that is sent again gets [another](Name::again). And no note deletes a copy that was there before it.
+//! never confirmed again: a file that is sent again gets [another](Name::again). And a copy that was there before a note goes only
+//! once a majority of the stores has carried that removal out.
 
 use std::io;
 use std::path::Path;
 
 use alibi_base::BadInput;
-use alibi_protocol::upload::UploadId;
+use alibi_protocol::upload::{Manifest, UploadId};
 use anyhow::{Context, ensure};
 
 use super::calls::{Outcomes, Wait};
@@ -22,7 +23,11 @@ pub fn remove(folder: &Path, list: Option<&Path>, items: &[String]) -> anyhow::R
 }
 
 /// Deletes an item, and what its upload has left in a store where it did not end.
-fn delete(member: &Member, name: &Name) -> io::Result<()> {
+fn delete(member: &Member, name: &Name, manifest: Option<&Manifest>) -> io::Result<()> {
+    // Some servers show an unfinished upload only to whoever gives its object's very name.
+    if let Some(manifest) = manifest.filter(|_| member.medium.folder().is_none()) {
+        member.medium.destroy(&name.path(manifest))?;
+    }
     if let Some(id) = name.file() {
         let spares = member.medium.list("")?.into_iter().filter(|folder| folder.starts_with(SPARE));
         for work in spares.chain(member.medium.folder().map(|_| ".".into())) {
@@ -54,9 +59,12 @@ impl Stores {
         finish(self.start(self.all(), Wait::WRITING, move |_, member| member.medium.remove_drafts(&all)))?;
         // Every store has an item's note before any loses its copy, so a running inbox puts none back. Each item that
         // goes makes room for the next note.
-        let steps: [fn(&Member, &Name) -> io::Result<()>; 2] = [Member::note_removal, delete];
-        for (step, name) in names.iter().flat_map(|name| steps.map(|step| (step, name.clone()))) {
-            finish(self.start(self.all(), Wait::WRITING, move |_, member| step(member, &name)))?;
+        for name in &names {
+            let [recorded, noted, name] = [(); 3].map(|()| name.clone());
+            let record = self.ask_in_turn(self.all(), Wait::SPAN, move |_, member| member.read_record(&recorded));
+            let manifest = record.map(|(_, manifest)| manifest);
+            finish(self.start(self.all(), Wait::WRITING, move |_, member| member.note_removal(&noted)))?;
+            finish(self.start(self.all(), Wait::WRITING, move |_, member| delete(member, &name, manifest.as_ref())))?;
         }
         Ok(names.len())
     }

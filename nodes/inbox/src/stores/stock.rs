@@ -91,7 +91,6 @@ impl Stock {
 pub fn are_enough(read: &[Standing], all: usize) -> bool {
     let marked =
         read.iter().filter(|it| matches!(it, Standing::Marked | Standing::Founded) || it.counted_before(read)).count();
-    // Half of an even number meets every majority that has written.
     2 * marked >= all || read.len() == all && !read.contains(&Standing::Blank)
 }
 

@@ -21,6 +21,8 @@ pub struct Survey(pub(super) Vec<io::Result<Stock>>);
 pub(super) enum Want {
     Copy(Name),
     NoteOfRemoval(Name),
+    /// It has an older copy of what was removed.
+    Removal(Name),
 }
 
 impl Stores {
@@ -41,7 +43,8 @@ impl Stores {
 
     /// A survey in which a blank store that takes no write is unread, since that is how a disk looks that is not mounted.
     pub(super) fn muster(&self) -> Survey {
-        let mut survey = self.survey();
+        let mut survey = self.survey_of(&self.ask(Wait::TRIFLE, |_, member| member.find_mount().and(member.probe())));
+        self.recall_mounts(|index| survey.standing(index) == Some(Standing::Blank));
         let blank = self.all().filter(|&index| survey.standing(index) == Some(Standing::Blank));
         for (index, trial) in self.start(blank, Wait::SPAN, |_, member| member.medium.try_writing()) {
             if let Err(error) = trial {
@@ -68,7 +71,10 @@ impl Stores {
         };
         self.ask_one(index, Wait::WRITING, move |member| {
             let stock = member.take_stock()?;
-            let is_met = |(Want::Copy(name) | Want::NoteOfRemoval(name)): &Want| stock.holding(name).accounts();
+            let is_met = |want: &Want| match want {
+                Want::Copy(name) | Want::NoteOfRemoval(name) => stock.holding(name).accounts(),
+                Want::Removal(name) => !stock.has_copy(name),
+            };
             if stock.standing != Standing::Marked && wants.iter().all(is_met) {
                 member.mark(&stock, earned)
             } else {
@@ -84,6 +90,7 @@ impl Stores {
             let muster = self.muster();
             // Whatever fails is tried again at each refill.
             self.all().for_each(|index| drop(self.mark_if_caught_up(&muster, index)));
+            self.all().for_each(|index| drop(self.note_mounts(index)));
         }
     }
 
@@ -159,7 +166,24 @@ impl Survey {
     }
 
     pub(super) fn wants(&self, index: usize) -> BTreeSet<Want> {
-        self.wants_despite_removal(index, |_| false)
+        let Ok(own) = &self.0[index] else { return BTreeSet::new() };
+        let mut wants = self.wants_despite_removal(index, |_| false);
+        for name in self.removed_by_most(self.0.len()) {
+            wants.remove(&Want::Copy(name.clone()));
+            match own.holding(name) {
+                Holding::Copy | Holding::Spoilt => _ = wants.insert(Want::Removal(name.clone())),
+                Holding::Missing => _ = wants.insert(Want::NoteOfRemoval(name.clone())),
+                Holding::Removed => {}
+            }
+        }
+        wants
+    }
+
+    /// The items whose removal a majority of the first so many stores has carried out. That outranks any copy.
+    pub(super) fn removed_by_most(&self, stores: usize) -> BTreeSet<&Name> {
+        let stocks = || self.0[..stores].iter().flatten();
+        let is_it = |name: &&Name| stocks().filter(|it| it.holding(name) == Holding::Removed).count() > stores / 2;
+        stocks().flat_map(|stock| &stock.removed).filter(is_it).collect()
     }
 
     /// What a store lacks, if it is to have the `wanted` items although it notes their removal.

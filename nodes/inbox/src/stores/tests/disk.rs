@@ -24,6 +24,8 @@ pub enum Mode {
     Hung,
     /// It goes down as an item is read from it.
     Dying,
+    /// The process can open no more files, which only reading needs.
+    Starved,
 }
 
 /// Each with its version. A rotten one has no bytes: it is listed, but fails as a bucket's does.
@@ -45,6 +47,8 @@ pub struct State {
     pub delay: Duration,
     /// The paths that were listed.
     pub listed: Vec<String>,
+    /// And those that were removed.
+    pub removed: Vec<String>,
     bare: Objects,
     writes: u64,
 }
@@ -106,6 +110,9 @@ impl Medium for Disk {
         if self.mode() == Mode::Dying && Name::at(path).is_some() {
             self.set(Mode::Down);
         }
+        if self.mode() == Mode::Starved && path != "format" {
+            return Err(rustix::io::Errno::MFILE.into());
+        }
         let (_, bytes) = self.objects()?.get(path).ok_or(ErrorKind::NotFound)?.clone();
         Ok(Box::new(Cursor::new(bytes.ok_or_else(|| io::Error::other("500 Internal Server Error"))?)))
     }
@@ -131,6 +138,7 @@ impl Medium for Disk {
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
+        self.0.lock().removed.push(path.into());
         self.objects().map(|mut objects| objects.retain(|key, _| key != path && !key.starts_with(&format!("{path}/"))))
     }
 

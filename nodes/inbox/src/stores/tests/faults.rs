@@ -181,12 +181,11 @@ fn a_stall_does_not_lengthen_the_rest_after_a_chore() {
 fn an_inbox_that_is_new_or_upgraded_with_one_store_down_can_be_backed_up() {
     let new = Site::new(3);
     new.disks.iter().for_each(|disk| disk.0.lock().objects.clear());
-    // A new one cannot be told from one whose other stores were wiped.
-    for (mut site, is_whole) in [(new, false), (released_site().0, true)] {
+    for mut site in [new, released_site().0] {
         site.disks[2].set(Mode::Down);
         site.restart();
         let item = site.message(1).unwrap();
-        assert_eq!(site.command().back_up().is_ok(), is_whole);
+        assert!(site.command().back_up().is_err_and(|why| why.to_string().contains("all others were copied")));
         assert!(site.backup.has(&item));
         assert!(crate::stores::Parcels::new(site.inbox.clone()).list(|_| true).is_ok());
     }
@@ -203,12 +202,13 @@ fn an_inbox_that_is_upgraded_without_its_own_folder_counts_the_stores_that_the_r
         site.disks[0].set(Mode::Down);
         site.restart();
         assert_eq!(crate::stores::Parcels::new(site.inbox.clone()).list(|_| true).is_ok(), is_inherited);
-        assert_eq!(site.command().back_up().is_ok() && site.backup.has(&item), is_inherited);
+        assert!(site.command().back_up().is_err());
+        assert_eq!(site.backup.has(&item), is_inherited);
     }
 }
 
 #[test]
-fn a_removed_name_is_not_confirmed_again_once_its_item_is_restored() {
+fn a_removed_name_is_not_confirmed_again_after_a_restore() {
     let site = Site::new(3);
     let first = site.file(1).unwrap();
     site.command().back_up().unwrap();
@@ -274,8 +274,7 @@ fn a_backup_fails_if_a_majority_was_wiped_and_the_store_that_is_left_is_down() {
     site.disks[2].set(Mode::Up);
     site.refill();
     site.disks[2].set(Mode::Down);
-    site.command().back_up().unwrap();
-    assert!(site.backup.has(&item));
+    assert!(site.command().back_up().is_err() && site.backup.has(&item));
 }
 
 #[test]

@@ -3,8 +3,10 @@
 mod disk;
 mod faults;
 mod pieces;
+mod removals;
 mod runs;
 mod slow;
+mod unknown;
 
 use std::io;
 use std::sync::Arc;

@@ -17,8 +17,6 @@ struct Run {
     /// Each with whether somebody has asked for its removal since.
     confirmed: Vec<(Item, bool)>,
     image: Option<(usize, Objects)>,
-    /// A store is older than it seems. A backup may then miss what only an unread store has.
-    has_gone_back: bool,
     is_backup_spoilt: bool,
 }
 
@@ -48,7 +46,7 @@ impl Run {
             }
             (4, _) => match self.image.take() {
                 None => self.image = Some((index, disk.0.lock().objects.clone())),
-                Some((index, image)) => (self.site.disks[index].0.lock().objects, self.has_gone_back) = (image, true),
+                Some((index, image)) => self.site.disks[index].0.lock().objects = image,
             },
             (5..8, _) => {
                 disk.set(*[Mode::Full, Mode::Unmounted, Mode::Down, Mode::Dying].choose(&mut self.rng).unwrap())
@@ -97,9 +95,7 @@ impl Run {
     fn back_up(&self) {
         match self.site.command().back_up() {
             Ok(_) => {
-                let counted =
-                    Vec::from_iter(self.site.disks.iter().filter(|disk| is_read(disk) || !self.has_gone_back));
-                for item in self.owed().filter(|item| counted.iter().any(|disk| disk.has(item))) {
+                for item in self.owed().filter(|item| self.site.disks.iter().any(|disk| disk.has(item))) {
                     assert!(self.site.backup.has(item), "{item:?}");
                 }
             }
@@ -111,10 +107,18 @@ impl Run {
     }
 
     fn restore(&self) {
-        match self.site.command().restore() {
+        let Site { disks, .. } = &self.site;
+        let is_noted =
+            |item: &Item| disks.iter().filter(is_read).any(|it| it.bytes(&format!("taken/{}", item.name)).is_some());
+        let is_nowhere = |item: &Item| !disks.iter().any(|disk| disk.has(item));
+        let gone =
+            Vec::from_iter(self.confirmed.iter().map(|(item, _)| item).filter(|it| is_noted(it) && is_nowhere(it)));
+        let restored = self.site.command().restore();
+        assert!(gone.into_iter().all(is_nowhere), "a removed item is back");
+        match restored {
             Ok(_) => {
                 let muster = self.site.inbox.muster();
-                for (item, _) in self.confirmed.iter().filter(|(item, _)| self.site.backup.has(item)) {
+                for item in self.owed().filter(|item| self.site.backup.has(item)) {
                     assert!(self.site.disks.iter().all(|disk| disk.has(item)), "{item:?}");
                     assert!(muster.accounts_for(&item.name), "{item:?}");
                 }
@@ -144,8 +148,7 @@ fn what_was_confirmed_is_kept_backed_up_and_restored_or_else_is_missed() {
     for seed in 0..std::env::var("ALIBI_TEST_SEEDS").map_or(60, |seeds| seeds.parse().unwrap()) {
         println!("seed {seed}");
         let (site, rng) = (Site::new([3, 1, 3, 2, 3, 5][seed as usize % 6]), StdRng::seed_from_u64(seed));
-        let mut run =
-            Run { site, rng, confirmed: Vec::new(), image: None, has_gone_back: false, is_backup_spoilt: false };
+        let mut run = Run { site, rng, confirmed: Vec::new(), image: None, is_backup_spoilt: false };
         (0..STEPS).for_each(|step| run.step(step));
     }
 }

@@ -1,0 +1,80 @@
+//! Telling a bare mount point from a new disk.
+//!
+//! Each store keeps a note of where the others' disks were mounted. A folder that has no mark takes no write while
+//! nothing is mounted there, since its copies would lie on another disk than the operator thinks.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use alibi_base::system::drive_of;
+use alibi_base::{Hash, checksummed};
+
+use super::calls::Wait;
+use super::{Member, OWN, Stores};
+use crate::partial::unless_gone;
+
+const FORMAT: u32 = 1;
+
+/// By each folder's label.
+pub type Mounts = BTreeMap<String, PathBuf>;
+
+/// The top of the file system that a path lies on, or would.
+pub fn mount_of(path: &Path) -> io::Result<PathBuf> {
+    let nearest = path.ancestors().find_map(|it| unless_gone(it.canonicalize()).transpose());
+    let mut top = nearest.ok_or(io::ErrorKind::NotFound)??;
+    let drive = drive_of(&top)?;
+    while let Some(above) = top.parent()
+        && drive_of(above)? == drive
+    {
+        top.pop();
+    }
+    Ok(top)
+}
+
+impl Stores {
+    /// Inboxes that share stores may mount them differently, so each has a note of its own.
+    fn note_of_mounts(&self) -> String {
+        format!("mounts-{:.16}", Hash::of("alibi inbox mounts 1", &self.0[OWN].label))
+    }
+
+    /// Learns where each folder that has no mark should be mounted.
+    pub(super) fn recall_mounts(&self, is_unmarked: impl Fn(usize) -> bool) {
+        let unknown =
+            |&index: &usize| is_unmarked(index) && self.0[index].medium.mount().is_some_and(|it| it.lock().is_none());
+        let (unknown, path) = (Vec::from_iter(self.all().filter(unknown)), self.note_of_mounts());
+        if unknown.is_empty() {
+            return;
+        }
+        let read = move |_, member: &Member| member.read_small(&path);
+        // Any one store may know, and those that do not answer are asked again at each muster.
+        for note in self.ask(Wait::TRIFLE, read).into_iter().flatten() {
+            let mounts: Mounts = checksummed::decode(FORMAT, &note).unwrap_or_default();
+            for member in unknown.iter().map(|&index| &self.0[index]) {
+                if let Some((known, mount)) = member.medium.mount().zip(mounts.get(&member.label)) {
+                    known.lock().get_or_insert(mount.clone());
+                }
+            }
+        }
+    }
+
+    /// Notes in a marked store where each marked folder is mounted now.
+    pub(super) fn note_mounts(&self, index: usize) -> io::Result<()> {
+        if self.0.len() == 1 {
+            return Ok(());
+        }
+        let known = |member: &Member| Some((member.label.clone(), member.medium.mount()?.lock().clone()?));
+        let (mounts, path) = (Mounts::from_iter(self.0.iter().filter_map(|it| known(it))), self.note_of_mounts());
+        self.ask_one(index, Wait::WRITING, move |member| {
+            let had = unless_gone(member.read_small(&path))?.unwrap_or_default();
+            let mut all: Mounts = checksummed::decode(FORMAT, &had).unwrap_or_default();
+            let is_news = mounts.iter().any(|(label, mount)| all.get(label) != Some(mount));
+            all.extend(mounts.clone());
+            if is_news && member.probe()? {
+                member.medium.write(&path, &checksummed::encode(FORMAT, &all))
+            } else {
+                Ok(())
+            }
+        })
+    }
+}

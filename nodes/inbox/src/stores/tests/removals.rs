@@ -1,0 +1,48 @@
+//! A removal outranks every older copy.
+
+use super::Site;
+
+#[test]
+fn no_restore_brings_back_a_removed_item_even_to_stores_that_are_empty() {
+    for stores in [1, 3] {
+        let mut site = Site::new(stores);
+        let (removed, kept) = (site.file(1).unwrap(), site.message(2).unwrap());
+        site.command().back_up().unwrap();
+        site.remove(&removed).unwrap();
+        for is_wiped in [false, true] {
+            if is_wiped {
+                site.command().back_up().unwrap();
+                site.disks.iter().for_each(|disk| disk.0.lock().objects.clear());
+                site.restart();
+            }
+            let outcome = site.command().restore().unwrap();
+            assert_eq!((outcome.held, outcome.removed), (1, 1));
+            assert!(site.disks.iter().all(|disk| disk.has(&kept) && !disk.has(&removed)));
+            assert!(!site.misses(&removed), "it is not lost either");
+        }
+    }
+}
+
+#[test]
+fn an_old_disk_loses_its_copy_of_a_removed_item_and_gives_it_to_no_new_disk_or_backup() {
+    let site = Site::new(5);
+    let item = site.file(1).unwrap();
+    let image = site.disks[1].0.lock().objects.clone();
+    site.remove(&item).unwrap();
+    site.disks[1].0.lock().objects = image;
+    site.command().back_up().unwrap();
+    site.disks[2].0.lock().objects.clear();
+    site.refill();
+    assert!(!site.disks.iter().chain([&site.backup]).any(|disk| disk.has(&item)) && !site.misses(&item));
+}
+
+/// Only so does MinIO show its unfinished uploads.
+#[test]
+fn a_bucket_is_asked_to_destroy_a_file_by_its_very_name_although_it_has_no_record() {
+    let site = Site::new(3);
+    site.message(1).unwrap();
+    site.disks[2].0.lock().refuses = Some("files");
+    let item = site.file(1).unwrap();
+    site.remove(&item).unwrap();
+    assert!(site.disks[2].0.lock().removed.contains(&item.path));
+}
