@@ -69,6 +69,46 @@ async fn a_bucket_alone_has_all_that_was_dropped() {
     assert!(room.read(&room.editor, &Filter::default()).await.unwrap() == told);
 }
 
+/// Such a copy reads back as any other does, and no wait shows that it is on a disk.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SeaweedFS"]
+async fn servers_that_may_not_have_synced_hold_no_segment_alone_without_the_operators_word() {
+    let mut room = Newsroom::start().await;
+    let weed = std::env::var_os("ALIBI_TEST_WEED").expect("ALIBI_TEST_WEED is set");
+    let servers = [(); 2].map(|()| room.rig.start_s3(weed.as_ref()).unwrap());
+    let buckets = servers[0].1("one") + &servers[1].1("two");
+    room.save_session(room.reporter("story", never(&["RU"])).await, 2).await;
+    room.rig.set_archive(0, &format!("disk_gb = 1e-8\n{buckets}")).await.unwrap();
+    let is_named =
+        |it: &Condition| it.stores.iter().all(|it| it.trouble.iter().any(|why| why.contains("before it syncs")));
+    assert_eq!(room.await_archive("the stores to be named", is_named).await.dropped_bytes, 0);
+    room.rig.set_archive(0, &format!("disk_gb = 1e-8\nsettle_s = 1\n{buckets}")).await.unwrap();
+    room.await_archive("a drop", |it| it.dropped_bytes > 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prune_deletes_nothing_from_a_store_that_the_shard_under_other_witnesses_owns() {
+    let mut room = Newsroom::start().await;
+    room.save_session(room.reporter("story", never(&["RU"])).await, 2).await;
+    room.rig.set_archive(0, &(room.folders(&["a", "b"]) + "disk_gb = 1e-8")).await.unwrap();
+    room.await_archive("a drop", |it| it.dropped_bytes > 0 && is_whole(it)).await;
+    let [theirs, ours] = ["a", "b"].map(|name| a_chunk_in(&room.rig.path().join(name)));
+    let owner = theirs.ancestors().nth(3).unwrap().join("owner");
+    eventually("an owner", async || owner.exists().then_some(())).await.unwrap();
+    fs::write(&owner, alibi_base::checksummed::encode(1, &(Some(7_u64), Some(7_u64)))).unwrap();
+    room.build_date_changer();
+    room.only_shards(&[0], 3).await;
+    room.rig.home("operator", &room.rig.operator).unwrap();
+    let operator = alibi_operator::Folder::open(&room.rig.path().join("operator")).unwrap();
+    let (operator, today) = (alibi_operator::Session::open(operator).unwrap(), Day::of(SystemTime::now()));
+    operator.retention().await.unwrap().prune(Day(today.0 + 2), None, |_| ()).await.unwrap();
+    let is_named = |it: &Condition| it.stores[0].trouble.iter().any(|why| why.contains("under other witnesses"));
+    room.await_archive("the store to be named", |it| is_named(it) && !ours.exists()).await;
+    assert!(theirs.exists());
+    fs::remove_file(owner).unwrap();
+    eventually("the sweep", async || (!theirs.exists()).then_some(())).await.unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_segment_stays_until_its_copies_have_had_time_to_reach_a_disk() {
     let mut room = Newsroom::start().await;

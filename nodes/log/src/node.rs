@@ -145,7 +145,7 @@ impl Server {
         tasks.spawn(intake.clone().compare_snapshots());
         tasks.spawn(upkeep::run(replica.clone(), directory.clone()));
         let is_replica = with_role(&directory, |it| matches!(it, Role::Log { .. }));
-        archiving::serve(&node, &log, configured, is_replica).map(|keeper| tasks.spawn(keeper.keep()));
+        archiving::serve(&node, &log, &witnesses, configured, is_replica).map(|keeper| tasks.spawn(keeper.keep()));
         tasks.spawn(upkeep::report_size(log.clone(), own.key, full_bytes));
         cosigning.clone().serve(&node, log.clone(), with_role(&directory, |it| matches!(it, Role::Log { .. })));
         tasks.spawn(cosigning.clone().keep_offering(log.clone()));

@@ -44,11 +44,11 @@ impl Rig {
 
     /// Returns the server, and what gives the lines of `archive.toml` for a bucket in it.
     pub fn start_s3(&self, weed: &Path) -> io::Result<(Process, impl Fn(&str) -> String + use<>)> {
-        let s3 = SocketAddr::new(self.network.directory[0].address.ip(), 10_000 + 4 * rand::random_range(0..1500));
-        let mut command = Command::new(weed);
-        command.args(weed_options(self.path(), s3, "log")?.split(' ')).current_dir(self.path());
+        let s3 = SocketAddr::new(crate::rig::loopback().into(), 10_000 + 4 * rand::random_range(0..1500));
+        let (mut command, folder) = (Command::new(weed), self.path().join(format!("s3-{}", s3.port())));
+        command.args(weed_options(&folder, s3, "log")?.split(' ')).current_dir(&folder);
         let keys = format!("access_key_id = 'log'\nsecret_access_key = '{SECRET}'");
         let bucket = move |name: &str| format!("[[bucket]]\nendpoint = 'http://{s3}'\nname = '{name}'\n{keys}\n");
-        Ok((Process::start(&mut command, &self.path().join("weed.log"))?, bucket))
+        Ok((Process::start(&mut command, &folder.join("weed.log"))?, bucket))
     }
 }

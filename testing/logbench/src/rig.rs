@@ -65,7 +65,7 @@ pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<
     }
 }
 
-fn loopback() -> Ipv4Addr {
+pub(crate) fn loopback() -> Ipv4Addr {
     Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255))
 }
 

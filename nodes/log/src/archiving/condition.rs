@@ -1,6 +1,7 @@
 //! What the leader tells the operator of the archive.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use alibi_replica::Unavailable;
 use alibi_rpc::Call;
@@ -29,11 +30,15 @@ pub(super) struct Found {
     pub is_listed: bool,
     /// What its echo may be: the last that it had, and one that is being written.
     pub echoes: [Option<Mark>; 2],
+    /// The last echo that another leader had written, and when it was first read.
+    foreign: Option<(Mark, Instant)>,
     pub ground: Option<Ground>,
     /// An earlier store that the same failure would take.
     pub counts_with: Option<usize>,
     pub trouble: Option<String>,
     pub unswept: Option<String>,
+    /// Whether the replicas keep more than they should, for want of a store that syncs.
+    pub holds_back: bool,
     /// Each with the reason, once a repair has failed.
     pub lacking: BTreeMap<ObjectId, Option<String>>,
     pub repaired: u64,
@@ -44,8 +49,19 @@ impl Found {
         (self.breaks, self.is_listed) = (self.breaks + 1, false);
     }
 
+    /// The store has this echo. Returns how long no other leader has been seen to write there.
+    pub fn overhear(&mut self, echo: Option<Mark>) -> Duration {
+        if let Some(new) =
+            echo.filter(|it| !self.echoes.contains(&echo) && self.foreign.is_none_or(|(last, _)| last != *it))
+        {
+            self.foreign = Some((new, Instant::now()));
+        }
+        self.foreign.map_or(Duration::MAX, |(_, since)| since.elapsed())
+    }
+
     /// The store has this echo, and is about to get the next.
     pub fn hear(&mut self, echo: Option<Mark>, next: Mark) {
+        self.overhear(echo);
         if echo.is_none() || !self.echoes.contains(&echo) {
             self.note_break();
         }
@@ -121,6 +137,10 @@ impl Keeper {
                 let twin = &self.archive.stores[twin].label;
                 format!("shares its disk or server with {twin}, so the two count as one: move either elsewhere")
             });
+            let unsynced = found.holds_back.then_some(
+                "may answer before it syncs, as may every other that works, so the replicas drop nothing: list a folder, or give \
+                 `syncs = true` or `settle_s`",
+            );
             StoreCondition {
                 store: store.label.clone(),
                 trouble: found
@@ -130,6 +150,7 @@ impl Keeper {
                     .or(found.unswept.as_deref())
                     .or(unlisted)
                     .or(twin.as_deref())
+                    .or(unsynced)
                     .map(short),
                 lacking: found.lacking.len() as u64,
                 refusal: found.lacking.values().find_map(|why| why.as_deref()).map(short),

@@ -7,12 +7,12 @@
 //! mark there, and only after that writes the new one's. At every moment, one of the two would show the change.
 
 use std::collections::BTreeSet;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_rpc::Call;
-use alibi_stores::Store;
+use alibi_stores::{Failure, Store};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
@@ -22,7 +22,8 @@ use super::{Condition, Found, Keeper};
 use crate::store::{Archive, Folder, MARK, ObjectId};
 
 const ECHO: &str = "echo";
-const LOOK_EVERY: Duration = Duration::from_secs(3);
+pub(super) const LOOK_EVERY: Duration = Duration::from_secs(3);
+const TIDY_EVERY: Duration = Duration::from_secs(15);
 const READ_TIME: Duration = Duration::from_secs(3);
 /// The operator waits a little longer than this.
 const ECHO_TIME: Duration = Duration::from_secs(2);
@@ -66,6 +67,18 @@ impl Keeper {
         Condition::of(&self.log, Some(self))?.unwrap_or_default().publish();
         sleep(LOOK_EVERY).await;
         Ok(())
+    }
+
+    /// A bucket that keeps versions would get two at each look, and some take no more after so many.
+    pub(super) async fn remove_old_marks(&self) -> anyhow::Result<()> {
+        sleep(TIDY_EVERY).await;
+        let folder = self.catalogue().await?.key.folder;
+        let tidy = move |archive: &Arc<Archive>| {
+            let remove =
+                |_, store: &Store| [MARK, ECHO].iter().try_for_each(|it| store.remove_old_versions(&folder.path(it)));
+            archive.at_each(&Vec::from_iter(0..archive.stores.len()), remove).into_iter().collect::<io::Result<()>>()
+        };
+        Ok(self.with_archive(tidy).await??)
     }
 
     /// The stores that counted at the last look.
@@ -155,9 +168,9 @@ impl Keeper {
 }
 
 /// `None` if it is absent or damaged.
-fn read_echo(store: &Store, folder: Folder) -> io::Result<Option<Mark>> {
+pub(super) fn read_echo(store: &Store, folder: Folder) -> io::Result<Option<Mark>> {
     match store.read(&folder.path(ECHO), size_of::<Mark>() as u64) {
-        Err(why) if why.kind() == ErrorKind::TimedOut => Err(why),
+        Err(why) if Failure::of(&why) == Failure::Unheard => Err(why),
         read => Ok(read.ok().and_then(|bytes| bytes.try_into().ok())),
     }
 }

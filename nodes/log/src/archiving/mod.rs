@@ -2,7 +2,8 @@
 //!
 //! **The rule.** The replicas drop a segment only after the leader has read all of it back from two stores, and has then
 //! seen that those are [two](grounds), and that a majority of the replicas reach both. The witnesses must hold all of it too,
-//! and both copies must be [known to be `settle_s` old](settling).
+//! and both copies must be [known to be `settle_s` old](settling). Unless the operator has
+//! given that time, one of them must also be in a store that syncs.
 //!
 //! Saving never waits for any of this, and no command reads the archive.
 
@@ -13,6 +14,7 @@ pub mod fuzz;
 mod grounds;
 mod looking;
 mod moving;
+mod owning;
 mod settings;
 pub(crate) mod settling;
 mod tending;
@@ -23,7 +25,7 @@ use std::time::Duration;
 
 use alibi_base::system::drive_of;
 use alibi_base::{Home, PublicKey};
-use alibi_replica::Unavailable;
+use alibi_replica::{Unavailable, Witnesses};
 use alibi_rpc::Node;
 use alibi_stores::Ground;
 pub use backup::{Incomplete, back_up};
@@ -69,6 +71,7 @@ impl Configured {
 pub(crate) struct Keeper {
     log: Arc<Reading>,
     node: Node,
+    witnesses: Witnesses,
     settings: Settings,
     archive: Arc<Archive>,
     /// By store, since this replica took the lead.
@@ -87,6 +90,7 @@ pub(crate) struct Keeper {
 pub(crate) fn serve(
     node: &Node,
     log: &Arc<Reading>,
+    witnesses: &Witnesses,
     configured: Option<Configured>,
     is_replica: impl Fn(&PublicKey) -> bool + Send + Sync + 'static,
 ) -> Option<Arc<Keeper>> {
@@ -97,6 +101,7 @@ pub(crate) fn serve(
         Arc::new(Keeper {
             log: log.clone(),
             node: node.clone(),
+            witnesses: witnesses.clone(),
             settings,
             archive,
             found,
@@ -142,6 +147,7 @@ impl Keeper {
             let work = async {
                 tokio::join!(
                     repeat(|| self.watch_stores()),
+                    repeat(|| self.remove_old_marks()),
                     repeat(|| self.cut_segment()),
                     repeat(|| self.copy_and_drop()),
                     repeat(|| self.repair()),

@@ -47,14 +47,24 @@ impl Keeper {
         let most = self.settings.disk_bytes() / SEGMENTS_A_DISK * (SEGMENTS_A_DISK - 1);
         let mut surplus = self.local(|log| log.surplus(most))?;
         let (sound, now) = (self.sound_stores(), Instant::now());
-        surplus.retain(|object| {
-            self.apart(sound.iter().copied().filter(|&store| self.settling.is_due(object, store, now))) >= COPIES
-        });
+        let is_held_back = !surplus.is_empty() && !sound.iter().any(|&store| self.is_vouched_for(store));
+        self.found.lock().iter_mut().for_each(|found| found.holds_back = is_held_back && found.counts);
+        surplus
+            .retain(|object| self.suffice(sound.iter().copied().filter(|&it| self.settling.is_due(object, it, now))));
         surplus.truncate(AT_ONCE);
         if !surplus.is_empty() {
             self.drop_from_replicas(surplus).await?;
         }
         outcome
+    }
+
+    fn is_vouched_for(&self, store: usize) -> bool {
+        self.settings.vouches_for(&self.archive.stores[store])
+    }
+
+    /// Whether settled copies in these stores may stand for the replicas'.
+    fn suffice(&self, stores: impl Iterator<Item = usize> + Clone) -> bool {
+        stores.clone().any(|store| self.is_vouched_for(store)) && self.apart(stores) >= COPIES
     }
 
     async fn copy(&self, contents: Contents) -> anyhow::Result<()> {
@@ -114,8 +124,7 @@ impl Keeper {
         for (mut holders, object) in checked {
             holders.retain(|&(store, _)| sound.contains(&store) && before[store] == after[store]);
             kept += usize::from(holders.len() < COPIES);
-            if self.apart(holders.into_iter().filter_map(|(store, has_settled)| has_settled.then_some(store))) >= COPIES
-            {
+            if self.suffice(holders.into_iter().filter_map(|(store, has_settled)| has_settled.then_some(store))) {
                 self.order(Archival::Drop(object)).await?;
             }
         }

@@ -23,7 +23,7 @@ pub struct Settings {
     disk_gb: f64,
     /// How long the leader takes to read every copy through.
     check_days: f64,
-    /// How old a copy must be before the replicas drop their own.
+    /// How old a copy must be before the replicas drop their own. It is the operator's word that every server syncs by then.
     settle_s: Option<u16>,
 }
 
@@ -89,6 +89,11 @@ impl Settings {
 
     pub(super) fn check_time(&self) -> Duration {
         Duration::from_hours(24).mul_f64(self.check_days)
+    }
+
+    /// Whether a copy that has settled there is known to be on a disk.
+    pub(super) fn vouches_for(&self, store: &Store) -> bool {
+        store.syncs() || self.settle_s.is_some()
     }
 
     /// The log syncs a folder itself.

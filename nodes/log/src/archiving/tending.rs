@@ -147,7 +147,13 @@ impl Keeper {
         };
         let gathered = self.with_archive(gather).await?;
         let catalogue = self.catalogue().await?;
-        let swept = self.with_archive(move |archive| sweep(&archive.stores[store], &stock, &catalogue)).await?;
+        let buried = catalogue.buried();
+        let has_pruned = stock.keys().filter_map(|path| Object::of_path(path)).any(|it| buried.contains(&it.hash));
+        let swept = match self.own(store, folder).await? {
+            Ok(()) => self.with_archive(move |archive| sweep(&archive.stores[store], &stock, &catalogue)).await?,
+            Err(why) if has_pruned => Err(why),
+            Err(_) => Ok(()),
+        };
         let mut found = self.found.lock();
         found[store].unswept = swept.err().map(|why| format!("may still have receipts that were pruned: {why}"));
         found[store].is_listed = found[store].breaks == breaks;

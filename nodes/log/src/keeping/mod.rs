@@ -7,6 +7,7 @@ mod deleting;
 mod following;
 pub mod holding;
 mod resuming;
+mod sight;
 pub mod sweeping;
 
 use std::sync::Arc;

@@ -3,15 +3,16 @@
 //! Several histories may have left objects at the same leaves, so it looks for the row that leads furthest.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use alibi_base::Hash;
 use alibi_records::receipts::tree::{Frontier, Nodes};
-use anyhow::{Context, ensure};
+use anyhow::Context;
 
 use super::Lead;
 use super::adopting::{Stray, bring, open, ordering};
 use super::deleting::tombstone_for;
+use super::sight::Sight;
 use crate::days::{Print, Span};
 use crate::machine::{Archival, Command, Log, Resuming, Whence};
 use crate::store::{Found, Object, Segment, TILE_LEAVES, TILE_LEVEL, View};
@@ -27,10 +28,14 @@ pub fn resume(lead: &impl Lead) -> anyhow::Result<()> {
         let mut view = lead.view()?;
         anyhow::Ok(Vec::from_iter(resuming.lacking.iter().copied().filter(|span| !has(&mut view, span))))
     };
+    let mut sight = None;
     if resuming.awaits_archive && (resuming.filed.is_none() || !lacking()?.is_empty()) {
-        take_back(lead, &resuming)?;
+        let archive = lead.archive().context("it was restored, and needs its archive.toml")?;
+        take_back(lead, &resuming, sight.insert(Sight::of(archive, lead.key().folder)?))?;
     }
-    lead.order(Command::Resume(lacking()?), true)?;
+    let lacking = lacking()?;
+    sight.filter(|_| !lacking.is_empty()).map(|sight| sight.has_held()).transpose()?;
+    lead.order(Command::Resume(lacking), true)?;
     Ok(())
 }
 
@@ -58,8 +63,8 @@ pub fn has(view: &mut View, span: &Span) -> bool {
     }
 }
 
-fn take_back(lead: &impl Lead, resuming: &Resuming) -> anyhow::Result<()> {
-    let (strays, own) = (read_strays(lead)?, lead.local(|log| log.open_segment().cloned())?);
+fn take_back(lead: &impl Lead, resuming: &Resuming, sight: &Sight) -> anyhow::Result<()> {
+    let (strays, own) = (read_strays(lead, sight)?, lead.local(|log| log.open_segment().cloned())?);
     // Each way to end the open segment, with the tree that it gives.
     let mut starts = vec![(lead.local(|log| log.sealed_after([]))?, None)];
     let mut joints = BTreeMap::new();
@@ -105,29 +110,23 @@ fn is_start_of(own: &Segment, found: &Segment) -> bool {
 }
 
 /// The objects that go beyond the copy, by their first leaves, and then the one that was saved last first.
-fn read_strays(lead: &impl Lead) -> anyhow::Result<Vec<Stray>> {
-    let archive = lead.archive().context("it was restored, and needs its archive.toml")?;
-    let (all, folder) = (Vec::from_iter(0..archive.stores.len()), lead.key().folder);
-    let stocks = Vec::from_iter(archive.at_each(&all, |store, _| archive.stock(store, folder)).into_iter().flatten());
-    // Whatever the replicas had dropped is in two stores. A folder that is not mounted looks empty.
-    let is_in_use = |store: usize, _: &_| archive.is_in_use(store, folder);
-    ensure!(
-        stocks.len() + 1 >= all.len() && archive.at_each(&all, is_in_use).contains(&true),
-        "it was restored, and cannot see its archive"
-    );
+fn read_strays(lead: &impl Lead, sight: &Sight) -> anyhow::Result<Vec<Stray>> {
     if lead.local(|log| log.catalogue().is_none())? {
         lead.order(Command::Archive(Archival::begin(lead.key())), true)?;
     }
     let now =
         |log: &Log| (log.catalogue().map(|it| it.hashes()), log.archive_keys(), log.files().clone(), log.tree().size);
     let (known, keys, files, size) = lead.local(now)?;
-    let paths = BTreeSet::from_iter(stocks.iter().flat_map(BTreeMap::keys));
     let mut strays = Vec::new();
-    for object in paths.into_iter().filter_map(|path| Object::of_path(path)) {
+    for object in sight.paths.iter().filter_map(|path| Object::of_path(path)) {
         let is_new = known.as_ref().is_none_or(|known| !known.contains(&object.hash));
         if is_new && object.contents.segment().is_some_and(|named| named.leaves.end > size) {
-            let read = |_| open(&files, &archive, &keys, &object).and_then(|it| Stray::read(it, object.hash)).ok();
-            strays.extend((0..READS).find_map(read));
+            let read =
+                |_| match open(&files, &sight.archive, &keys, &object).and_then(|it| Stray::read(it, object.hash)) {
+                    Ok(stray) => Some(Ok(stray)),
+                    Err(_) => sight.has_held().err().map(Err),
+                };
+            strays.extend((0..READS).find_map(read).transpose()?);
         }
     }
     strays.sort_by_key(|Stray { found: Found { segment, .. }, .. }| {

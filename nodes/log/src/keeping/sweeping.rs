@@ -1,11 +1,11 @@
-//! Deleting objects from a store, each only after the store has its tombstone.
+//! Deleting objects from a store, and leaving their tombstones there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use alibi_base::Hash;
-use alibi_stores::Store;
+use alibi_stores::{Failure, Store};
 
 use super::Lead;
 use super::adopting::open;
@@ -19,16 +19,18 @@ fn tombstones_in(store: &Store, folder: Folder) -> io::Result<BTreeMap<Hash, u64
     Ok(store.list(&Tombstone::folder(folder))?.into_iter().filter_map(name).collect())
 }
 
-/// Has the shard learn of each tombstone in a store, and bury what release 0.8 had deleted and the store still has.
+/// Has the shard learn of the tombstones in a store, and bury what release 0.8 had deleted and the store still has.
+///
+/// It heeds only those whose prunes are in its own ledger. A rehearsal has the shard's key too.
 pub fn read_tombstones(lead: &impl Lead, store: &Store, stock: &BTreeMap<String, u64>) -> anyhow::Result<()> {
-    let (Some(catalogue), keys) = lead.local(|log| (log.catalogue().cloned(), log.archive_keys()))? else {
-        return Ok(());
-    };
+    let now = |log: &Log| (log.catalogue().cloned(), log.archive_keys(), log.ledger().clone());
+    let (Some(catalogue), keys, ledger) = lead.local(now)? else { return Ok(()) };
     let (folder, mut buried) = (catalogue.key.folder, catalogue.buried());
     let known = BTreeSet::from_iter(keys.iter().flat_map(|key| catalogue.tombstones.values().map(|it| it.name(key))));
     for name in tombstones_in(store, folder)?.into_keys().filter(|name| !known.contains(name)) {
         let sealed = store.read(&Tombstone::path(folder, name), Tombstone::MOST_BYTES)?;
         let tombstone = keys.iter().find_map(|key| Tombstone::open(name, &sealed, key));
+        let tombstone = tombstone.filter(|it| it.prunes.iter().all(|prune| ledger.has(*prune)));
         if let Some(tombstone) = tombstone.filter(|it| !it.objects.is_subset(&buried)) {
             buried.extend(&tombstone.objects);
             lead.order(Command::Bury(tombstone, Vec::new()), true)?;
@@ -59,7 +61,7 @@ fn bury<'a>(
     tombstones: impl Iterator<Item = &'a Tombstone>,
     key: &Key,
 ) -> io::Result<()> {
-    let (had, mut outcome) = (tombstones_in(store, key.folder)?, Ok(()));
+    let (had, mut refused) = (tombstones_in(store, key.folder)?, Vec::new());
     let listed = BTreeMap::from_iter(stock.keys().filter_map(|path| Some((Object::of_path(path)?.hash, path))));
     for tombstone in tombstones {
         let (name, sealed) = (tombstone.name(key), tombstone.seal(key));
@@ -68,14 +70,15 @@ fn bury<'a>(
         let is_sound = || store.read(&path, Tombstone::MOST_BYTES).is_ok_and(|stored| stored == sealed);
         let is_there =
             had.get(&name) == Some(&(sealed.len() as u64)) && (doomed.clone().next().is_none() || is_sound());
-        match if is_there { Ok(()) } else { store.write(&path, sealed) } {
-            Ok(()) => doomed.into_iter().try_for_each(|path| store.remove_all(&key.folder.path(path)))?,
-            Err(why) if why.kind() == io::ErrorKind::TimedOut => return Err(why),
-            // Deleting under the tombstones that it has may give it room.
-            Err(why) => outcome = Err(why),
+        match if is_there { Ok(()) } else { store.write(&path, sealed.clone()) } {
+            Ok(()) => {}
+            Err(why) if Failure::of(&why) == Failure::Unheard => return Err(why),
+            // Deleting is how a full store gets room.
+            Err(_) => refused.push((path, sealed)),
         }
+        doomed.into_iter().try_for_each(|path| store.remove_all(&key.folder.path(path)))?;
     }
-    outcome
+    refused.into_iter().try_for_each(|(path, sealed)| store.write(&path, sealed))
 }
 
 /// Sweeps a backup's store by its copy of the shard. That store may have objects which the shard never heard of.

@@ -6,6 +6,7 @@ mod items;
 mod keeping;
 mod losing;
 mod restoring;
+mod stores;
 mod world;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use alibi_base::Hash;
 use alibi_replica::Unavailable;
-use alibi_stores::Store;
+use alibi_stores::{Failure, Store};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
@@ -20,7 +20,6 @@ const NEAR_BLOCKS: u64 = 3;
 const MOST_SUSPECTS: usize = 64;
 /// A file that the leader keeps writing to each store.
 pub const MARK: &str = "mark";
-const EIO: i32 = 5;
 
 pub type Block = Arc<Vec<u8>>;
 
@@ -159,7 +158,7 @@ impl Archive {
             let Some(sound) = sound.or_else(|| keyed.piece_together(chunk, &[&elsewhere(chunk)?])) else {
                 let errors =
                     stores.iter().zip(&copies).filter_map(|(store, copy)| Some((*store, copy.as_ref().err()?)));
-                let unknown = Vec::from_iter(errors.filter(|(_, why)| !shows_a_loss(why)));
+                let unknown = Vec::from_iter(errors.filter(|(_, why)| !Failure::of(why).shows_a_loss()));
                 (is_short, mended.is_lost) = (true, mended.is_lost || unknown.is_empty() && stores.len() == asked);
                 mended.failed.extend(unknown.into_iter().map(|(store, why)| (store, why.to_string())));
                 continue;
@@ -183,10 +182,10 @@ impl Archive {
         mended
     }
 
-    /// Whether a store has any file at all of the shard's.
+    /// Whether a store shows, just now, that it is one of the shard's. A folder that is not mounted looks empty.
     pub fn is_in_use(&self, store: usize, folder: Folder) -> bool {
         let store = &self.stores[store];
-        store.version(&folder.path(MARK)).is_ok() || store.folders(&folder.path("")).is_ok_and(|days| !days.is_empty())
+        store.folders(&folder.path("")).is_ok_and(|days| !days.is_empty() || store.version(&folder.path(MARK)).is_ok())
     }
 
     /// The path of each object that a store has chunks of, with their bytes.
@@ -202,13 +201,6 @@ impl Archive {
         }
         Ok(stock)
     }
-}
-
-/// Whether a read has failed because the copy is absent or on a bad sector. A store that refuses may well have it.
-fn shows_a_loss(error: &io::Error) -> bool {
-    let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
-    error.kind() == ErrorKind::NotFound
-        || causes.any(|cause| cause.downcast_ref().and_then(io::Error::raw_os_error) == Some(EIO))
 }
 
 pub fn unreadable(object: &Object) -> io::Error {

@@ -1,4 +1,4 @@
-//! The word that some objects were deleted by order. A store gets it before it loses them.
+//! The word that some objects were deleted by order. A store gets it before it loses them, unless it has no room until then.
 //!
 //! So a shard that is restored from an older copy can tell a pruned object from a lost one.
 

@@ -207,27 +207,6 @@ async fn a_late_or_foreign_command_drops_nothing() {
     .await;
 }
 
-/// Such a copy reads back as any other does.
-#[tokio::test]
-#[should_panic(expected = "a known issue")]
-async fn known_issue_a_copy_does_not_count_while_its_server_has_yet_to_sync_it() {
-    const WAIT: Duration = Duration::from_secs(900);
-    let mut log = log_of_days(&[(1, 1), (2, 2)]).await;
-    let (stores, settling) = (Stores::given_to(&mut log), Settling::new(WAIT));
-    add_indexes(&mut log, &mut StdRng::seed_from_u64(0));
-    aside(|| stores.copy(&log)).into_iter().for_each(|command| drop(log.apply(command).unwrap()));
-    let (archive, catalogue) = (stores.open(), log.catalogue().unwrap().clone());
-    let keyed = catalogue.keyed(catalogue.in_custody(Custody::Copied).next().unwrap());
-    tokio::time::pause();
-    aside(|| settling.ask_about_new(&archive, &catalogue));
-    advance(WAIT).await;
-    if aside(|| BOTH.iter().all(|&store| settling.counts(&archive, &keyed, store, Instant::now()))) {
-        log.apply(Command::Archive(Archival::Drop(keyed.object.clone()))).unwrap();
-    }
-    BOTH.iter().for_each(|&store| fs::remove_file(stores.chunk(store, &log, &keyed.object)).unwrap());
-    assert!(aside(|| stores.view(&log).page(&story(1), log.tree().size, Cursor::default()).is_ok()), "a known issue");
-}
-
 #[tokio::test]
 async fn a_store_that_gives_an_error_is_not_taken_to_have_lost_its_copy() {
     with_archived_days(&[(1, 1), (9, 9)], |log, stores, dropped| {

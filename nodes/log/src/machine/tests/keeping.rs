@@ -316,26 +316,6 @@ fn an_older_copy_takes_a_missing_object_for_deleted_only_by_its_tombstone() {
     assert_eq!(world.kept(), [1, 2], "it may have had a held receipt");
 }
 
-#[test]
-fn a_store_that_takes_no_tombstone_loses_no_object() {
-    let mut world = World::new();
-    archived(&mut world, &[(1, &[1])]);
-    world.today = 3;
-    world.prune_only(2);
-    crate::keeping::Deleting::default().delete(&world, 0).unwrap();
-    let (archive, folder) = (world.stores.open(), world.key().folder);
-    let blocker = world.stores.folder(0).join(crate::store::Tombstone::folder(folder));
-    fs::write(&blocker, "no folder").unwrap();
-    let catalogue = world.log.borrow().catalogue().unwrap().clone();
-    assert!(
-        crate::keeping::sweeping::sweep(&archive.stores[0], &archive.stock(0, folder).unwrap(), &catalogue).is_err()
-    );
-    assert_eq!(world.stored(), [1]);
-    fs::remove_file(blocker).unwrap();
-    world.tend();
-    assert!(world.stored().is_empty());
-}
-
 /// The model knows only what was saved and ordered, and when.
 #[test]
 fn what_can_be_read_is_what_was_saved_and_not_pruned_whatever_is_lost_and_found() {
