@@ -53,7 +53,10 @@ impl PolicyText {
         };
         if let Some(saved) = saved.cloned() {
             policy.never_twice |= saved.never_twice;
-            policy.never = if self.never.is_empty() && self.only.is_empty() { saved.never } else { policy.never };
+            // `--only` replaces an earlier `--only`, and no country that she has named.
+            if self.never.is_empty() && (self.only.is_empty() || !allows_only_some(&saved)) {
+                policy.never.extend(saved.never);
+            }
             policy.alliances = if self.alliances.is_empty() { saved.alliances } else { policy.alliances };
             policy.areas = if self.areas.is_empty() { saved.areas } else { policy.areas };
             policy.margin_ppm = if self.margin.is_none() { saved.margin_ppm } else { policy.margin_ppm };
@@ -135,13 +138,18 @@ pub fn describe_area(policy: &Policy) -> Option<String> {
     Some(format!("from {} to {}, {near}", latitude(south), latitude(north)))
 }
 
+/// Whether it is shown, and was most likely typed, as the countries that it allows.
+fn allows_only_some(policy: &Policy) -> bool {
+    policy.never.len() > COUNTRIES.len() / 2 && policy.never.len() < COUNTRIES.len()
+}
+
 /// One line that says what a policy asks.
 pub fn describe(policy: &Policy) -> String {
     fn list(countries: impl IntoIterator<Item = Country>) -> String {
         countries.into_iter().map(|country| country.to_string()).collect::<Vec<_>>().join(" ")
     }
     let mut parts = Vec::new();
-    if policy.never.len() > COUNTRIES.len() / 2 && policy.never.len() < COUNTRIES.len() {
+    if allows_only_some(policy) {
         let allowed = COUNTRIES.iter().map(|row| row.code).filter(|code| !policy.never.contains(code));
         parts.push(format!("only through {}", list(allowed)));
     } else if !policy.never.is_empty() {

@@ -482,4 +482,10 @@ fn an_option_replaces_only_its_own_part_of_a_saved_policy() {
     assert_eq!(over(PolicyText { never_twice: true, ..text() }), "never RU; never-twice; margin 45%");
     assert_eq!(over(PolicyText { never: vec!["CN".into()], ..text() }), "never CN; margin 45%");
     assert_eq!(over(PolicyText { margin: Some("10".into()), ..text() }), "never RU; margin 10%");
+    let only = |list: &str, saved: &PolicyText| {
+        let typed = PolicyText { only: vec![list.into()], ..text() };
+        describe(&typed.parse_over(Some(&saved.parse().unwrap())).unwrap())
+    };
+    assert_eq!(only("AT, HU", &PolicyText { never: vec!["HU".into()], ..text() }), "only through AT");
+    assert_eq!(only("AT, HU", &PolicyText { only: vec!["CZ".into()], ..text() }), "only through AT HU");
 }
