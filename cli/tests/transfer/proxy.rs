@@ -157,6 +157,20 @@ fn streams_outlive_every_relay_and_are_reset_when_the_endpoint_dies() {
 }
 
 #[test]
+fn a_proxy_that_is_stopped_with_a_programs_bytes_in_hand_says_so_and_fails() {
+    let service = listen();
+    let network = Network::with_services(&format!("services.sink.address = \"{}\"", service.local_addr().unwrap()));
+    let (proxy, address) = start(&network, "cut");
+    let (mut connection, _unread) = (connect(&address, "sink"), service.accept().unwrap().0);
+    network.signal("endpoint-7400", rustix::process::Signal::STOP);
+    connection.write_all(&noise(1, 50_000)).unwrap();
+    drop(connection);
+    // Only then has the proxy surely read them.
+    proxy.says(" Unproved (");
+    proxy.interrupt().fails(1, "not delivered: the connection to sink:80");
+}
+
+#[test]
 fn a_websocket_opens_by_a_plain_request() {
     const SWITCHED: &[u8] = b"HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\r\n";
     let service = TcpListener::bind("127.0.0.1:0").unwrap();

@@ -27,7 +27,7 @@ pub struct Proxy {
     session: SessionArgs,
 }
 
-/// Runs until it is stopped. Exits 0 only if every round trip was Proved and saved, with nothing waived.
+/// Runs until it is stopped. Exits 0 only if all was delivered, and every round trip was Proved and saved, with nothing waived.
 pub async fn run(asked: Proxy) -> anyhow::Result<ExitCode> {
     Driver::return_freed_memory();
     let (reporter, mut profile) = asked.session.profile()?;
@@ -52,12 +52,21 @@ pub async fn run(asked: Proxy) -> anyhow::Result<ExitCode> {
             () = tell_of_circuits(&line, &reporter, first) => {}
         }
     };
-    proxy::serve(listener, asked.allow_user, &line, until, |complaint| eprintln!("alibi: {complaint}")).await;
+    let mut is_delivered = true;
+    proxy::serve(listener, asked.allow_user, &line, until, |complaint| {
+        is_delivered &= !matches!(complaint, proxy::Complaint::Undelivered { .. });
+        eprintln!("alibi: {complaint}");
+    })
+    .await;
     warning.abort();
     let (tally, saved) = running::close(&line).await;
     eprintln!("{}", running::in_words(&tally));
     anyway::check(&line.client().waived(), "the session is closed, and its round trips were sent")?;
-    Ok(if saved && tally.unproved.trips + tally.pending.trips == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if is_delivered && saved && tally.unproved.trips + tally.pending.trips == 0 {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }
 
 /// Ends if the client does.

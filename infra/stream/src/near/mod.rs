@@ -14,7 +14,7 @@ use state::State;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::net::TcpStream;
 use tokio::net::tcp::ReadHalf;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -93,11 +93,12 @@ pub struct Stream<C> {
     carrier: C,
     id: u64,
     token: Token,
+    owes: watch::Sender<bool>,
 }
 
 impl<C: Carrier> Stream<C> {
     pub async fn open(carrier: C, host: &str, port: u16) -> Result<Self, StreamError<C::Error>> {
-        let stream = Self { carrier, id: rand::random(), token: Token::default() };
+        let stream = Self { carrier, id: rand::random(), token: Token::default(), owes: watch::Sender::default() };
         match stream.step(Step::Open { host: host.to_owned(), port }).await? {
             Reply::Opened(token) => Ok(Self { token, ..stream }),
             _ => Err(StreamError::Garbled),
@@ -107,6 +108,11 @@ impl<C: Carrier> Stream<C> {
     /// What the endpoint's bell names.
     pub fn id(&self) -> u64 {
         self.id
+    }
+
+    /// Whether some of the bytes that the program has handed over may not have reached the service.
+    pub fn owes(&self) -> watch::Receiver<bool> {
+        self.owes.subscribe()
     }
 
     /// Carries both directions until both have ended, or the program has left and the service's host has all its bytes.
@@ -171,6 +177,7 @@ impl<C: Carrier> Stream<C> {
         // It outlives a turn of the loop, or the stream would keep losing its place in the queue.
         let mut awaited_turn = None;
         loop {
+            self.owes.send_if_modified(|owes| std::mem::replace(owes, state.owes()) != *owes);
             if state.is_all_delivered() {
                 if state.is_broken() {
                     return Err(StreamError::ServiceReset);

@@ -1,12 +1,12 @@
 //! What the client knows of one stream, and when it starts an exchange; no I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alibi_protocol::service::{Exchange, Slice, Standing, Token};
 
 use crate::keyed::{Sealer, Ticket};
 use crate::reassembly::Reassembly;
-use crate::{LEAST_WINDOW_BYTES, MAX_EXCHANGES};
+use crate::{LEAST_WINDOW_BYTES, MAX_EXCHANGES, PIECE_BYTES};
 
 /// With this many exchanges in flight, small writes are gathered until one ends, since each costs a receipt.
 const EAGER_EXCHANGES: usize = 8;
@@ -26,6 +26,10 @@ pub struct State {
     pub ticket: Option<Ticket>,
     sent: u64,
     last_sent: bool,
+    /// How many had been sent when the service last sent anything.
+    answered: u64,
+    /// The exchanges in flight that carry any.
+    carrying: BTreeSet<u64>,
     /// The total of the slices that have come.
     received: u64,
     consumed_told: u64,
@@ -92,6 +96,7 @@ impl State {
         self.in_flight.insert(number, room);
         self.room_in_flight += u64::from(room);
         self.next_number += 1;
+        self.carrying.extend((!bytes.is_empty()).then_some(number));
         self.sent += bytes.len() as u64;
         self.last_sent = self.has_said_all();
         self.far.stalled &= self.down.taken() == self.consumed_told;
@@ -104,6 +109,8 @@ impl State {
     pub fn finish_exchange(&mut self, number: u64, Slice { offset, bytes, standing }: Slice) -> bool {
         self.room_in_flight -= self.in_flight.remove(&number).map_or(0, u64::from);
         self.received += bytes.len() as u64;
+        self.carrying.remove(&number);
+        self.answered = if bytes.is_empty() { self.answered } else { self.sent };
         self.far = Standing {
             produced: self.far.produced.max(standing.produced),
             limit: self.far.limit.max(standing.limit),
@@ -127,6 +134,13 @@ impl State {
     /// Whether the service's host has every byte that the program sent.
     pub fn is_all_taken(&self) -> bool {
         self.far.taken && self.is_all_sent()
+    }
+
+    /// Whether a reset could cost the service some of the program's bytes. The endpoint tells of none that it holds, so over
+    /// a piece that the service has not answered is in doubt.
+    pub fn owes(&self) -> bool {
+        let is_in_doubt = !self.far.taken && self.sent - self.answered > PIECE_BYTES as u64;
+        !self.unsent.is_empty() || !self.carrying.is_empty() || is_in_doubt
     }
 
     pub fn is_all_sent(&self) -> bool {

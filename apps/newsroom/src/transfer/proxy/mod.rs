@@ -21,7 +21,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::transfer::Line;
 use crate::transfer::carrying::News;
@@ -30,6 +30,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_WAIT: Duration = Duration::from_millis(500);
 /// How long a stopping proxy waits for the endpoint to hear that its streams are closed.
 const CLOSE_PATIENCE: Duration = Duration::from_secs(2);
+/// How much of that a stream may take to hear that bytes which had left have arrived.
+const ARRIVAL_PATIENCE: Duration = Duration::from_secs(1);
 const MAX_CONNECTIONS: usize = 512;
 /// Connections beyond those, which are accepted so that they can be told why they are refused.
 const MAX_TURNED_AWAY: usize = 128;
@@ -96,12 +98,21 @@ pub enum Complaint {
     Refused { target: String, cause: StreamError<NoReply> },
     #[error("the connection to {target} was cut: {cause}")]
     Cut { target: String, cause: StreamError<NoReply> },
+    #[error(
+        "not delivered: the connection to {target} was cut before all that its program had sent was known to arrive: {cause}"
+    )]
+    Undelivered { target: String, cause: String },
 }
 
 impl Complaint {
     fn denial(&self) -> Option<Denial> {
         Some(match self {
-            Self::NotSocks(_) | Self::AsWebServer(_) | Self::Stranger(_) | Self::HungUp { .. } | Self::Cut { .. } => {
+            Self::NotSocks(_)
+            | Self::AsWebServer(_)
+            | Self::Stranger(_)
+            | Self::HungUp { .. }
+            | Self::Cut { .. }
+            | Self::Undelivered { .. } => {
                 return None;
             }
             Self::NotConnect | Self::BadHttp(_) => Denial::Unsupported,
@@ -168,7 +179,10 @@ pub async fn serve(
     drop(stopping);
     line.client().hush();
     drop(listener);
-    timeout(CLOSE_PATIENCE, connections.join_all()).await.ok();
+    let until = Instant::now() + CLOSE_PATIENCE;
+    while let Ok(Some(ended)) = timeout_at(until, connections.join_next()).await {
+        ended.expect("a connection does not panic").unwrap_or_else(&mut tell);
+    }
 }
 
 /// A program that has hung up is not served, since nothing says whose it was. But she must be told.
@@ -195,15 +209,33 @@ async fn attend(
         }
     };
     let (target, downlink) = (asked.target(), downlink::Downlink::new(!asked.head.is_empty(), asked.switch.clone()));
+    let mut owes = stream.owes();
+    let stop = async {
+        stopping.changed().await.ok();
+        timeout(ARRIVAL_PATIENCE, owes.wait_for(|owes| !owes)).await.ok();
+    };
     let ended = tokio::select! {
         ended = stream.carry_through(program, |rest| Box::new(asked.uplink(rest)), downlink, &nudge) => Some(ended),
-        _ = stopping.changed() => None,
+        () = stop => None,
         never = news.pass_on(stream.id(), &nudge) => never,
     };
-    // If this is lost, the stream expires.
-    stream.close(matches!(ended, Some(Ok(())))).await.ok();
+    let (is_clean, owes) = (matches!(ended, Some(Ok(()))), *owes.borrow());
+    // If this is lost, the stream expires. A proxy that stops waits little, since it has yet to tell the outcome.
+    let closing_too_long = async {
+        stopping.changed().await.ok();
+        sleep(if owes { ARRIVAL_PATIENCE / 2 } else { CLOSE_PATIENCE }).await;
+    };
+    tokio::select! {
+        _ = stream.close(is_clean) => {}
+        () = closing_too_long => {}
+    }
     match ended {
-        None | Some(Ok(()) | Err(StreamError::Program(_))) => Ok(()),
+        Some(Ok(()) | Err(StreamError::Program(_))) => Ok(()),
+        None | Some(Err(StreamError::Carrier(NoReply::Refused(Refusal::Closed)))) if !owes => Ok(()),
+        None => Err(Complaint::Undelivered { target, cause: "the proxy was stopped".into() }),
+        Some(Err(cause)) if owes && !matches!(cause, StreamError::ServiceReset) => {
+            Err(Complaint::Undelivered { target, cause: cause.to_string() })
+        }
         Some(Err(cause)) => Err(Complaint::Cut { target, cause }),
     }
 }
