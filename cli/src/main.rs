@@ -64,7 +64,15 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let cli = Cli::try_parse().inspect_err(receipts::tell_of_bad_option).unwrap_or_else(|why| why.exit());
+    let cli = Cli::try_parse().unwrap_or_else(|why| {
+        receipts::tell_of_bad_option(&why);
+        if why.use_stderr() {
+            output::object_for_failure(
+                why.to_string().lines().next().unwrap_or_default().trim_start_matches("error: "),
+            );
+        }
+        why.exit()
+    });
     start_logging(cli.log_level);
     abort_on_panic();
     // A command's reader may be slow, but a node that has failed must end, so that it is started again.
@@ -75,6 +83,7 @@ fn main() -> ExitCode {
     };
     let printed = |code| output::outcome().map(|()| code).context("cannot write to standard output");
     let code = run(cli, is_node).and_then(printed).unwrap_or_else(|error| {
+        output::object_for_failure(&format!("{error:#}"));
         eprintln!("alibi: {error:#}");
         ExitCode::from(if error.chain().any(|cause| cause.is::<BadInput>()) { 2 } else { 1 })
     });

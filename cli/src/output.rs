@@ -6,9 +6,11 @@
 use std::fmt::Arguments;
 use std::io::{self, Write};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use alibi_base::stderr;
 
+static HAS_PRINTED: AtomicBool = AtomicBool::new(false);
 static FAILURE: OnceLock<io::ErrorKind> = OnceLock::new();
 
 macro_rules! print {
@@ -25,8 +27,17 @@ macro_rules! eprintln {
 }
 
 pub fn print(text: Arguments) {
+    HAS_PRINTED.store(true, Ordering::Relaxed);
     if let Err(error) = io::stdout().write_fmt(text) {
         FAILURE.get_or_init(|| error.kind());
+    }
+}
+
+/// With `--json` every command prints an object, also one that failed before it had any of its own.
+pub fn object_for_failure(why: &str) {
+    let is_wanted = std::env::args_os().take_while(|word| word != "--").any(|word| word == "--json");
+    if is_wanted && !HAS_PRINTED.load(Ordering::Relaxed) {
+        println!("{}", serde_json::json!({ "ok": false, "error": why.replace(char::is_control, " ") }));
     }
 }
 

@@ -33,6 +33,33 @@ fn tells(bureau: &Bureau, arguments: &[&str], code: i32, fields: &Value) -> Valu
 }
 
 #[test]
+fn every_command_with_the_option_prints_an_object_even_if_it_cannot_begin() {
+    let network = crate::common::Network::empty(crate::common::own_ip(), crate::common::THIS_BUILD.into());
+    let (mut commands, mut tried) = (vec![Vec::<String>::new()], 0);
+    let run = |words: &[String], more: &[&str]| {
+        network.run(&Vec::from_iter(words.iter().map(String::as_str).chain(more.iter().copied())))
+    };
+    while let Some(words) = commands.pop() {
+        let help = run(&words, &["-h"]).ok();
+        let listed = help.lines().skip_while(|line| *line != "Commands:").skip(1).take_while(|line| !line.is_empty());
+        let names = listed
+            .filter_map(|line| line.strip_prefix("  ")?.split(' ').next())
+            .filter(|it| !["", "help"].contains(it));
+        commands.extend(names.map(|name| [&words[..], &[name.to_owned()]].concat()));
+        if help.lines().any(|line| line.trim_start().starts_with("--json")) {
+            for more in [&["--json", "--home", "missing"][..], &["--json", "--no-such-option"]] {
+                let ran = run(&words, more);
+                let told: Value =
+                    serde_json::from_str(&ran.out).unwrap_or_else(|why| panic!("{words:?} {why}: {ran:?}"));
+                assert!(ran.code != Some(0) && told["error"].is_string(), "{words:?}: {ran:?}");
+            }
+            tried += 1;
+        }
+    }
+    assert!(tried >= 12, "{tried}");
+}
+
+#[test]
 fn each_command_prints_one_object_whatever_happens() {
     let bureau = Bureau::start();
     fs::write(bureau.network.path("bytes"), [0xff, 0, 7]).unwrap();

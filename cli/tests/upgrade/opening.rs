@@ -145,7 +145,7 @@ fn old_contacts_are_used_only_if_she_agrees(network: &Network) {
     network.run(&["join", &invitation, "--home", "wary"]).fails(1, "--via-landmark");
     network.run(&["confirm", "--home", "bo"]).ok();
     network.run(&["doctor", "--home", "bo"]).fails(1, "--via-landmark");
-    network.run(&["doctor", "--home", "bo", "--via-landmark"]).ok();
+    assert!(!network.run(&["doctor", "--home", "bo", "--via-landmark"]).ok().contains("Problem"));
 }
 
 fn nodes_start(network: &mut Network, release: &str) {

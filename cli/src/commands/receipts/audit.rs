@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use alibi_audit::viewer::Page;
-use alibi_audit::{Editor, Item, Loans, Memory, Output, write_line};
+use alibi_audit::{Editor, Item, Loans, Memory, Output};
 use alibi_base::{BadInput, Home, Identity};
 use alibi_log::Filter;
 use alibi_log::calls::Refusal;
@@ -62,11 +62,7 @@ pub fn tell_of_bad_option(why: &clap::Error) {
     let so_far = <crate::Cli as clap::CommandFactory>::command().ignore_errors(true).try_get_matches();
     let is_audit = so_far.is_ok_and(|words| words.subcommand_name() == Some("audit"));
     if why.use_stderr() && is_audit && std::env::args_os().any(|word| word == "--json") {
-        write_line(
-            &mut io::stdout(),
-            &failure(why.to_string().lines().next().unwrap_or_default().trim_start_matches("error: ")),
-        )
-        .ok();
+        println!("{}", failure(why.to_string().lines().next().unwrap_or_default().trim_start_matches("error: ")));
     }
 }
 
@@ -81,12 +77,12 @@ impl Audit {
         match (&report, self.json) {
             (Ok(report), false) => write!(out, "{report}")?,
             (Ok(report), true) => {
-                write_line(
-                    out,
-                    &serde_json::json!({"passed": report.passed(), "report": report, "not_shown": NOT_SHOWN}),
-                )?;
+                println!(
+                    "{}",
+                    serde_json::json!({"passed": report.passed(), "report": report, "not_shown": NOT_SHOWN})
+                );
             }
-            (Err(why), true) => write_line(out, &failure(&format!("{why:#}")))?,
+            (Err(why), true) => println!("{}", failure(&format!("{why:#}"))),
             (Err(_), false) => {}
         }
         Ok(report?.passed())

@@ -42,11 +42,14 @@ pub async fn run(Doctor { service, session, json }: &Doctor) -> anyhow::Result<E
         line(json, "Damage", &notices.join(" "))?;
     }
 
-    match session
-        .way_in
-        .enter(reporter, profile, async |reporter, profile| examine(reporter, profile, service, json).await)
-        .await
-    {
+    let attempt = async |reporter: &Reporter, profile| examine(reporter, profile, service, json).await;
+    let outcome = session.way_in.enter(reporter, profile, attempt).await;
+    // Only the last attempt's problem is one that she still has.
+    if let Some(cause) = outcome.as_ref().err().and_then(anyhow::Error::downcast_ref::<Refusal>) {
+        line(json, "Problem", &cause.to_string())?;
+    }
+    json.get("receipts").iter().flat_map(Value::as_str).try_for_each(|text| line(json, "Receipts", text))?;
+    match outcome {
         Err(error) if matches!(error.downcast_ref(), Some(Refusal::UnknownBureau { .. })) => {
             Err(BadInput::new(error).into())
         }
@@ -61,27 +64,19 @@ fn line(json: &Json, name: &str, text: &str) -> std::io::Result<()> {
 }
 
 async fn examine(reporter: &Reporter, profile: Profile, service: &str, json: &Json) -> anyhow::Result<ExitCode> {
-    let started = Client::examine(reporter, profile, service);
-    if let Some(cause) = started.as_ref().err().and_then(anyhow::Error::downcast_ref::<Refusal>) {
-        line(json, "Problem", &cause.to_string())?;
-    }
-    let client = started?;
+    let client = Client::examine(reporter, profile, service)?;
     let outlook = client.ready().await;
-    match &outlook {
-        Ok(outlook) => {
-            line(json, "Circuit", &in_words(outlook))?;
-            line(json, "Link", link_in_words(outlook.link))?;
-        }
-        Err(cause) => line(json, "Problem", &cause.to_string())?,
+    if let Ok(outlook) = &outlook {
+        line(json, "Circuit", &in_words(outlook))?;
+        line(json, "Link", link_in_words(outlook.link))?;
     }
     let closed = match client.close(SAVE_PATIENCE).await {
         Ok(()) => saved_by_others(reporter).await,
         Err(unfinished) => Err(unfinished.into()),
     };
     let receipts = closed.as_ref().map_or_else(ToString::to_string, |()| "none waiting to be saved".to_owned());
-    line(json, "Receipts", &receipts)?;
     let (circuit, problem) = (outlook.as_ref().ok().map(in_json), outlook.as_ref().err().map(ToString::to_string));
-    json.note(json!({ "circuit": circuit, "problem": problem, "saved": closed.is_ok() }));
+    json.note(json!({ "circuit": circuit, "problem": problem, "receipts": receipts, "saved": closed.is_ok() }));
     outlook?;
     Ok(if closed.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
