@@ -97,6 +97,16 @@ pub enum Refusal {
     HomeUnread(String),
     #[error("your settings no longer allow the bureau that this program uses; start it again")]
     BureauDropped,
+    #[error(
+        "{0}. This program has proved more before, and waives no more by itself, since a detour would look the same; if \
+         you have moved, run `alibi confirm`"
+    )]
+    WaivesNoMore(alibi_protocol::advice::Cause),
+    #[error(
+        "a landmark or bureau that could prove this is down, and nothing is waived for an outage; try again later, and \
+         tell the operator if it lasts"
+    )]
+    AnchorDown,
 }
 
 impl Refusal {
@@ -111,6 +121,7 @@ impl Refusal {
                 | NoIpv6Relay
                 | NoIpv6Route
                 | BureauSilent
+                | AnchorDown
                 | NoLease
                 | NoCircuit
         )

@@ -8,10 +8,11 @@ use alibi_client::{Client, Error, Refusal, Reporter};
 use alibi_records::succession::NewKeys;
 use serde_json::Value;
 
-use crate::REPORTER;
+use crate::common::gate::Gate;
 use crate::common::{FAR, Network, eventually};
 use crate::files::Bureau;
 use crate::proxy::{self, SUCCEEDED};
+use crate::{REPORTER, Running};
 
 fn set(network: &Network, options: &[&str]) -> String {
     network.run(&[&["settings", "--home", REPORTER], options].concat()).ok()
@@ -92,25 +93,43 @@ fn the_library_and_the_proxy_heed_each_setting_and_new_keys_before_more_payload_
     assert_eq!(send(&client), Err(Error::Refused(Refusal::BureauDropped)));
 }
 
-#[test]
-fn an_upload_takes_her_new_timing_and_halts_for_her_new_country() {
-    let (bureau, gate, bytes) = Bureau::gated();
-    let network = &bureau.network;
-    network.add_editor("eve");
-    set(network, &["--steady"]);
-    let sending = bureau.send("film", "leak");
-    gate.pass(1);
-    set(network, &["--no-steady", "--echo", "--never", "FR"]);
+/// The gate may first pass on what had left already.
+#[track_caller]
+fn halts(gate: &Gate) {
     gate.cut();
     gate.open();
-    // The gate may first pass on what had left already.
     let [before, after] = [(); 2].map(|()| (std::thread::sleep(Duration::from_secs(2)), gate.levels()).1);
-    assert!(before == after && !sending.said().contains("Stored as"), "{before:?}");
-    set(network, &["--never", "TO"]);
-    assert!(bureau.stored(&sending.wait()) == bytes);
-    let receipts = receipts(network, "leak");
-    assert!(receipts.iter().any(|it| it["timing"] == "echo"));
-    assert!(receipts.iter().all(|it| it["regions"]["never"] == serde_json::json!([FAR])));
+    assert!(before == after && after.highest < 200, "{before:?}, {after:?}");
+}
+
+#[test]
+fn an_upload_halts_for_new_keys() {
+    let (bureau, gate, _) = Bureau::gated();
+    let _sending = bureau.send("film", "leak");
+    gate.pass(1);
+    retire_the_keys(&Home::new(bureau.network.path(REPORTER)));
+    halts(&gate);
+}
+
+#[test]
+fn a_file_the_outbox_and_her_page_halt_for_her_new_country_and_take_her_new_timing() {
+    for program in [&["send-file", "film", "--story", "leak"][..], &["outbox"], &["app"]] {
+        let (bureau, gate, _) = Bureau::gated();
+        let network = &bureau.network;
+        network.add_editor("eve");
+        set(network, &["--steady"]);
+        if program[0] != "send-file" {
+            network.run(&["post", "--later", "--home", REPORTER, "--story", "leak", "film"]).ok();
+        }
+        let _sending = Running::start(network, &[program, &["--home", REPORTER]].concat());
+        gate.pass(1);
+        set(network, &["--no-steady", "--echo", "--never", "FR"]);
+        halts(&gate);
+        set(network, &["--never", "TO"]);
+        let by_echo = |all: &Vec<Value>| all.iter().any(|it| it["timing"] == "echo");
+        let all = eventually("it goes on", || Some(receipts(network, "leak")).filter(by_echo).ok_or(program));
+        assert!(all.iter().all(|it| it["regions"]["never"] == serde_json::json!([FAR])));
+    }
 }
 
 #[test]
@@ -140,6 +159,6 @@ fn her_newest_snapshot_outlasts_her_ledgers_and_no_landmark_may_give_an_older_on
     assert!(newest > 0 && reporter.newest_snapshot().unwrap() == newest);
 
     fs::write(network.path(REPORTER).join("newest/1000000"), "").unwrap();
-    network.send(REPORTER, "harbour", "hello").fails(1, "older than snapshot 1000000");
+    network.send(REPORTER, "harbour", "hello").fails(1, "nothing is proved on stale data");
     assert!(reporter.find_hosts(None).unwrap_err().to_string().contains("older than snapshot 1000000"));
 }

@@ -298,9 +298,10 @@ impl Counts {
         self.rests(relays)?.probes_wanted()
     }
 
-    /// Takes a probe that left after the circuit's rest began, and returns whether it was in time.
-    pub fn probed(&mut self, course: &Course, timings: &Timings) -> bool {
-        let is_in_time = course.terms().judge(timings, 0).is_proved();
+    /// Takes a probe that left after the circuit's rest began, and returns whether it was in time. One that is lost or
+    /// overdue has no timings, and breaks the row as a late one does.
+    pub fn probed(&mut self, course: &Course, timings: Option<&Timings>) -> bool {
+        let is_in_time = timings.is_some_and(|timings| course.terms().judge(timings, 0).is_proved());
         self.rests_mut(course.context().relays()).into_iter().for_each(|rests| rests.probed(is_in_time));
         is_in_time
     }

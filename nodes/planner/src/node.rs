@@ -104,7 +104,7 @@ impl Planner {
     fn follow(&self, update: Update, directory: &Follower) {
         match update {
             Update::Reset => self.reset(directory),
-            Update::Roster => {}
+            Update::Roster => self.0.change(|map| map.enrol(&directory.view().roster)),
             Update::Snapshot(delta) => self.0.change(|map| {
                 delta.dropped.iter().for_each(|key| map.unlist(key));
                 delta.listed.iter().for_each(|entry| map.list(entry));
@@ -120,6 +120,7 @@ impl Planner {
                 map.entries().map(|entry| entry.key).filter(|key| !view.entries.contains_key(key)).collect();
             gone.iter().for_each(|key| map.unlist(key));
             view.entries.values().for_each(|entry| map.list(entry));
+            map.enrol(&view.roster);
         });
     }
 

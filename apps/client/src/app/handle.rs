@@ -176,7 +176,8 @@ impl Client {
             .context(Refusal::Storage)?;
         let socket = Socket::bind_everywhere(0)?;
         let mut driver = Driver::open(network.clone(), &reporter.home.data(), socket)?;
-        driver.drop_contacts_if(profile.identity.public(), |list| reporter.has_replaced(list));
+        let found = reporter.found()?;
+        driver.drop_contacts_if(profile.identity.public(), |list| found.replaces(list));
         let ((orders, inbox), item) = (mpsc::channel(), profile.item);
         let (waker, id) =
             (driver.waker()?, driver.add_at(&reporter.home, Word { profile, network }, Box::new(follower))?);

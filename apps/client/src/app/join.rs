@@ -9,7 +9,7 @@ use alibi_protocol::{Contacts, Dismissal, Invitation, Redemption};
 use alibi_records::DirectoryKeys;
 use serde::{Deserialize, Serialize};
 
-use super::reporter::{make_folder, read, saved_settings, write};
+use super::reporter::{is_there, make_folder, read, saved_settings, write};
 use crate::driver::{call, knock};
 use crate::{Hiding, Refusal, Reporter, Settings};
 
@@ -58,15 +58,11 @@ pub fn join_anew(
         return Err(BadInput::new("the invitation names no relay or no bureau; ask for a new one").into());
     }
     // Of two at once, the second then finds a complete home, and not one that it may give another key.
-    let _alone = (!home.config_path().exists()).then(|| take_new(&home)).transpose()?;
-    let saved = if Reporter::is_at(&home) && home.config_path().exists() {
-        saved_settings(&home)?
-    } else {
-        Settings::default()
-    };
+    let _alone = (!is_there(&home.config_path())?).then(|| take_new(&home)).transpose()?;
+    let saved = if Reporter::is_at(&home) { saved_settings(&home)? } else { Settings::default() };
     let hiding = change(&saved)?.hidden_from();
     let hidden_from = hiding.as_ref();
-    let mut reporter = if home.config_path().exists() {
+    let mut reporter = if is_there(&home.config_path())? {
         join_again(home, key, invitation, hidden_from, old_relays)?
     } else {
         make_home(home, invitation, hidden_from)?
@@ -84,13 +80,13 @@ fn take_new(home: &Home) -> anyhow::Result<File> {
 
 fn make_home(home: Home, invitation: &Invitation, hidden_from: Option<&Hiding>) -> anyhow::Result<Reporter> {
     // The key reaches the disk before the network hears of it, so that a spent invitation always has its key.
-    let had_key = home.identity_path().exists();
+    let had_key = is_there(&home.identity_path())?;
     if !had_key {
         Identity::generate().write(&home.identity_path())?;
     }
     let identity = home.identity()?;
     // A join writes that file only once its key is enrolled.
-    if home.network_path().exists() && had_key {
+    if is_there(&home.network_path())? && had_key {
         match knock(&invitation.contacts, hidden_from, &(&invitation.network).into(), identity.clone(), None)? {
             Err(Refusal::Dismissed(Dismissal::NotEnrolled)) => {
                 let why = "this home has a key that is no reporter's, such as an editor's; give another with --home";

@@ -101,6 +101,21 @@ impl From<StoredContacts> for Contacts {
     }
 }
 
+/// What a later invitation or a landmark has told her, if any has.
+pub(super) struct Found {
+    /// Its hosts, and then those of her own invitation.
+    first: Arc<Contacts>,
+    are_all: bool,
+    replaced: Vec<Hash>,
+}
+
+impl Found {
+    /// Whether it gave her hosts in place of this stored list.
+    pub fn replaces(&self, list: &[u8]) -> bool {
+        self.replaced.contains(&Hash::of_parts(&[list]))
+    }
+}
+
 impl Reporter {
     pub fn open(home: Home) -> Result<Self, BadInput> {
         Self::open_with(home, None)
@@ -108,7 +123,7 @@ impl Reporter {
 
     /// A locked home needs its `key`, from [`passphrase::unlock`].
     pub fn open_with(home: Home, key: Option<Identity>) -> Result<Self, BadInput> {
-        if !home.config_path().exists() {
+        if !is_there(&home.config_path())? {
             return Err(files::blame(home.path(), "nobody has joined here; run `alibi join INVITATION` first"));
         }
         let (contacts, settings) = (Arc::new(read_contacts(&contacts_path(&home))?), saved_settings(&home)?);
@@ -182,28 +197,20 @@ impl Reporter {
 
     /// What the latest command that connected was told, and then whatever else her invitation names.
     pub fn all_contacts(&self) -> std::io::Result<Contacts> {
+        let found = self.found().map_err(std::io::Error::other)?;
         let cached = store::peek(&self.home.data(), self.identity.public(), Slot::Contacts)?;
-        Ok(cached
-            .filter(|list| !self.has_replaced(list))
-            .and_then(|bytes| Contacts::from_bytes(&bytes))
-            .unwrap_or_default()
-            .before(&self.first_contacts()))
+        let cached = cached.filter(|list| !found.replaces(list)).and_then(|bytes| Contacts::from_bytes(&bytes));
+        Ok(cached.unwrap_or_default().before(&found.first))
     }
 
-    /// The hosts that a later invitation or a landmark last gave her, and then those of her own invitation.
-    fn first_contacts(&self) -> Arc<Contacts> {
-        let (path, are_all) = (found_path(&self.home), self.has_forgotten_volunteers());
-        read_contacts(&path).map_or(self.contacts.clone(), |found| merged(found, &self.contacts, are_all).into())
-    }
-
-    fn has_forgotten_volunteers(&self) -> bool {
-        read::<StoredContacts>(&found_path(&self.home)).is_ok_and(|found| found.are_all)
-    }
-
-    /// Whether a later invitation or a landmark has given her hosts in place of this stored list.
-    pub(crate) fn has_replaced(&self, list: &[u8]) -> bool {
-        read::<StoredContacts>(&found_path(&self.home))
-            .is_ok_and(|found| found.replaced.contains(&Hash::of_parts(&[list])))
+    pub(super) fn found(&self) -> Result<Found, BadInput> {
+        let path = found_path(&self.home);
+        if !is_there(&path)? {
+            return Ok(Found { first: self.contacts.clone(), are_all: false, replaced: Vec::new() });
+        }
+        let mut stored: StoredContacts = read(&path)?;
+        let (are_all, replaced) = (stored.are_all, std::mem::take(&mut stored.replaced));
+        Ok(Found { first: merged(stored.into(), &self.contacts, are_all).into(), are_all, replaced })
     }
 
     /// Makes these the contacts that her next command starts from. If they `are_all`, she forgets every other volunteer.
@@ -211,7 +218,7 @@ impl Reporter {
         if are_all {
             self.forget_plans()?;
         }
-        let are_all = are_all || self.has_forgotten_volunteers();
+        let are_all = are_all || self.found()?.are_all;
         let stored = store::peek_all(&self.home.data())?;
         let lists = stored.iter().filter_map(|values| values.get(&(self.identity.public(), Slot::Contacts)));
         write_contacts(
@@ -272,7 +279,7 @@ impl Reporter {
             hint: self.town()?.map(|town| town.place),
             timing: if saved.echo.or(echo) == Some(true) { Timing::Echo } else { crate::timing(is_steady) },
             bureaus,
-            contacts: self.first_contacts(),
+            contacts: self.found()?.first,
             policy,
             bounds: None,
             start_anywhere: start_anywhere == Some(true),
@@ -341,9 +348,13 @@ pub fn write(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     files::write_durably(path, text.as_bytes()).with_context(|| path.display().to_string())
 }
 
-/// Only a file that is not there is none.
+/// Only a file that is not found is not there.
+pub(super) fn is_there(path: &Path) -> Result<bool, BadInput> {
+    path.try_exists().map_err(|why| files::blame(path, why))
+}
+
 pub(super) fn read_if_there<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, BadInput> {
-    path.try_exists().map_err(|why| files::blame(path, why))?.then(|| read(path)).transpose()
+    is_there(path)?.then(|| read(path)).transpose()
 }
 
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T, BadInput> {
@@ -429,8 +440,38 @@ mod tests {
                 reporter.start_from(&new, are_all).unwrap();
                 let doors = reporter.doors_beside(&new, Some(&hiding)).unwrap().map(|it| it.volunteers);
                 assert_eq!(doors, (are_tried && is_kept).then(|| reporter.contacts.volunteers.clone()));
-                assert_eq!(reporter.first_contacts().snapshot, 2);
+                assert_eq!(reporter.found().unwrap().first.snapshot, 2);
             }
+        }
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_read_is_named_and_not_taken_for_none() {
+        for name in ["found.toml", "town.toml", "node.toml", "steady.toml"] {
+            let (folder, identity) = (tempfile::tempdir().unwrap(), Identity::from_seed([1; 32]));
+            let (name_of, operator_keys, snapshot_keys, log_keys, directory, witnesses, retired, contacts) =
+                Default::default();
+            let network = Network {
+                format: 1,
+                name: name_of,
+                operator_keys,
+                snapshot_keys,
+                log_keys,
+                directory,
+                witnesses,
+                retired,
+            };
+            let policy = Some(Policy::new(["RU".parse().unwrap()], false));
+            let settings = Settings { steady: Some(true), policy, ..Settings::default() };
+            let (path, home) = (folder.path().join(name), Home::new(folder.path()));
+            let reporter = Reporter { home, identity, network, contacts, settings };
+            reporter.save_settings().unwrap();
+            let is_named = || reporter.profile(Settings::default(), None).unwrap_err().to_string().contains(name);
+            std::fs::write(&path, "format = 1\n[").unwrap();
+            assert!(is_named());
+            // A link to itself gives an error that is not "not found".
+            std::fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink(name, &path)).unwrap();
+            assert!(is_named());
         }
     }
 

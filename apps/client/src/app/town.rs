@@ -7,7 +7,7 @@ use alibi_proof::{Disc, Point};
 use serde::{Deserialize, Serialize};
 
 use super::released;
-use super::reporter::{Reporter, read, write};
+use super::reporter::{Reporter, is_there, read, write};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -67,8 +67,8 @@ impl Reporter {
 
     fn said(&self) -> Result<Said, BadInput> {
         // It is read first, since another command removes it only once the new file is there.
-        let released = (!self.town_path().exists()).then(|| released::town(self.home.path())).flatten();
-        if self.town_path().exists() {
+        let released = (!is_there(&self.town_path())?).then(|| released::town(self.home.path())).flatten();
+        if is_there(&self.town_path())? {
             return read(&self.town_path());
         }
         Ok(Said { serial: 0, town: released.map(|(name, place)| Town { name: name.into(), place: place.into() }) })

@@ -28,6 +28,10 @@ const VIRTUAL_FIRMWARE: [&str; 14] = [
     "google compute",
 ];
 
+/// One that is also given a real machine's firmware tables still makes up devices: those of Red Hat, QEMU, VMware, VirtualBox,
+/// Xen and Parallels.
+const VIRTUAL_DEVICE_MAKERS: [&str; 7] = ["0x1af4", "0x1b36", "0x1234", "0x15ad", "0x80ee", "0x5853", "0x1ab8"];
+
 /// What Linux always calls the process namespace that it starts with.
 const HOSTS_PROCESSES: &str = "pid:[4026531836]";
 
@@ -61,7 +65,14 @@ fn is_physical(root: &Path) -> bool {
     let are_hardware =
         |text: &str| !text.is_empty() && text.split_whitespace().all(|it| HARDWARE_COUNTERS.contains(&it));
     let is_real = |text: &str| !text.is_empty() && VIRTUAL_FIRMWARE.iter().all(|name| !text.contains(name));
+    let is_real_device = |device: std::fs::DirEntry| {
+        let path = |file| format!("sys/bus/pci/devices/{}/{file}", device.file_name().display());
+        ["vendor", "subsystem_vendor"]
+            .into_iter()
+            .all(|file| shows(&path(file), &|maker| !maker.is_empty() && !VIRTUAL_DEVICE_MAKERS.contains(&maker)))
+    };
     shows("proc/cpuinfo", &has_no_flag)
+        && root.join("sys/bus/pci/devices").read_dir().is_ok_and(|mut all| all.all(|it| it.is_ok_and(is_real_device)))
         // A container can be frozen, and restored with clocks that go on from where they stopped.
         && root.join("proc/self/ns/pid").read_link().is_ok_and(|name| name == Path::new(HOSTS_PROCESSES))
         // Xen's oldest kind of guest has neither the flag nor firmware.
@@ -78,7 +89,9 @@ mod tests {
 
     const CURRENT: &str = "sys/devices/system/clocksource/clocksource0/current_clocksource";
     const AVAILABLE: &str = "sys/devices/system/clocksource/clocksource0/available_clocksource";
-    const LAPTOP: [(&str, &str); 6] = [
+    const LAPTOP: [(&str, &str); 8] = [
+        ("sys/bus/pci/devices/0000:00:00.0/vendor", "0x8086\n"),
+        ("sys/bus/pci/devices/0000:00:00.0/subsystem_vendor", "0x17aa\n"),
         ("proc/cpuinfo", "processor\t: 0\nflags\t\t: fpu tsc vmx\n"),
         (CURRENT, "tsc\n"),
         (AVAILABLE, "tsc hpet acpi_pm \n"),
@@ -109,6 +122,7 @@ mod tests {
         for sign in [
             ("proc/cpuinfo", "flags\t\t: fpu tsc hypervisor\n"),
             ("sys/hypervisor/type", "xen\n"),
+            ("sys/bus/pci/devices/0000:00:00.0/subsystem_vendor", "0x1af4\n"),
             (CURRENT, "jiffies\n"),
             (AVAILABLE, "tsc kvm-clock\n"),
             ("sys/class/dmi/id/product_name", "VirtualBox\n"),

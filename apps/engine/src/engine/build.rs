@@ -139,7 +139,7 @@ impl Core {
                 Activity::Until(until)
             }
             Step::Refuse { refusal, until } => {
-                self.progress.refusal = self.unless_waived(refusal, turn).map(Refusal::Plan);
+                self.progress.refusal = self.unless_waived(refusal, turn);
                 if self.progress.refusal.is_some() { Activity::Until(until) } else { Activity::Free }
             }
         })

@@ -52,6 +52,7 @@ impl Core {
             [false, true] => own.waived = new.waived,
             _ => {}
         }
+        self.waiving.most.take_if(|_| own.policy != new.policy && own.anyway == new.anyway);
         own.waived.areas &= own.policy.areas == new.policy.areas;
         (own.policy, own.bounds, own.anyway) = (new.policy, new.bounds, new.anyway);
         (own.timing, own.start_anywhere) = (new.timing, new.start_anywhere);
@@ -141,7 +142,7 @@ impl Core {
     /// Takes her town, and measures afresh: it drops its pings, its plans and its waits. Her guards and counts stay, and
     /// round trips that have left finish where they are.
     pub fn confirm(&mut self, hint: Option<Point>, now: Stamp, shared: &mut DriverState) {
-        self.profile.hint = hint.map(Private);
+        (self.profile.hint, self.waiving.most) = (hint.map(Private), None);
         self.start_over(&mut Turn::new(now, shared));
         self.progress.memories.forget_plans();
         shared.actions.push(Action::Write(Slot::Choices, Some(self.progress.memories.encode(None))));

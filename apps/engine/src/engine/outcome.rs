@@ -175,6 +175,7 @@ impl Core {
             if self.profile.item.is_some() {
                 self.questions.anchors.extend(proving.course.anchors().iter().flat_map(KeyStart::behind));
             }
+            self.waiving.most.get_or_insert_with(|| proving.course.context().context().session.waived.clone());
             proving.lookout.proved(claim.seq);
             proving.lookout.in_time(trip, cells, turn.now);
         } else if !was_counted {

@@ -246,10 +246,14 @@ impl Core {
             };
             // A retry sits out a back-off or a pause, since its refusal would leave her not knowing if it arrived.
             let is_retry = attempt.earlier.is_some();
-            let hopeless =
-                bar.as_ref().is_some_and(|bar| !is_retry || !matches!(bar, Refusal::Plan(_) | Refusal::Paused(_)))
-                    || self.offers.are_abandoned
-                    || matches!(cause, Refusal::TooLarge | Refusal::BureauChanged);
+            let hopeless = bar.as_ref().is_some_and(|bar| {
+                !is_retry
+                    || !matches!(
+                        bar,
+                        Refusal::Plan(_) | Refusal::AnchorDown | Refusal::WaivesNoMore(_) | Refusal::Paused(_)
+                    )
+            }) || self.offers.are_abandoned
+                || matches!(cause, Refusal::TooLarge | Refusal::BureauChanged);
             let patience = if is_retry {
                 PATIENCE
             } else if let Some(patience) = self.traffic.door.patience(turn.now)

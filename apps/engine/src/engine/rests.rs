@@ -27,11 +27,17 @@ const AMPLE_US: u32 = 15_000;
 /// The probes of one circuit's rest.
 pub struct Probing {
     link: LinkId,
-    /// Those that are under way, and when each is overdue.
-    probes: Vec<(Trip, Stamp)>,
+    /// Those that are yet to be judged, in the order in which they left. A row is of that order.
+    probes: Vec<Probe>,
     sent: u32,
     misses: u32,
     next_at: Stamp,
+}
+
+struct Probe {
+    trip: Trip,
+    overdue: Stamp,
+    outcome: Option<Result<Timings, Flaw>>,
 }
 
 impl Core {
@@ -122,11 +128,28 @@ impl Core {
             self.rests.len() - 1
         });
         let (probing, circuit) = (&mut self.rests[at], &mut self.circuits[link]);
-        let wanted = self.counts.probes_wanted(&circuit.relays).unwrap_or(0);
-        if probing.probes.extract_if(.., |(_, overdue)| turn.reached(*overdue)).count() > 0 {
+        let mut is_any_overdue = false;
+        while probing.probes.first().is_some_and(|it| it.outcome.is_some() || turn.reached(it.overdue))
+            && let Some(proving) = &circuit.proving
+        {
+            let Probe { trip, outcome, .. } = probing.probes.remove(0);
+            let in_time = self.counts.probed(&proving.course, outcome.and_then(Result::ok).as_ref());
+            turn.tell(Event::Rest {
+                relays: circuit.relays.clone(),
+                news: RestNews::ProbeCame { probe: trip, in_time },
+            });
+            probing.misses += u32::from(!in_time && outcome.is_some());
+            is_any_overdue |= outcome.is_none();
+            if in_time {
+                // It stands for a cell of a piece.
+                self.traffic.budget.earn(1);
+            }
+        }
+        if is_any_overdue {
             probing.misses += 1;
             circuit.doubt_unless_just_heard(turn);
         }
+        let Some(wanted) = self.counts.probes_wanted(&circuit.relays) else { return };
         if probing.misses > MOST_MISSES + wanted && circuit.health.is_fit() {
             return self.leave(link, Ending::Late { by_us: 0, far: false }, turn);
         }
@@ -137,7 +160,11 @@ impl Core {
             && self.traffic.budget.take(turn)
             && let Ok(trip) = circuit.wire.probe(turn.now)
         {
-            probing.probes.push((trip, turn.after(circuit.wire.timeout() + 2 * circuit.wire.cue_time())));
+            probing.probes.push(Probe {
+                trip,
+                overdue: turn.after(circuit.wire.timeout() + 2 * circuit.wire.cue_time()),
+                outcome: None,
+            });
             (probing.sent, probing.next_at) = (probing.sent + 1, turn.now + self.traffic.pace.gap());
             turn.tell(Event::Rest { relays: circuit.relays.clone(), news: RestNews::ProbeLeft(trip) });
         }
@@ -154,19 +181,9 @@ impl Core {
         let circuit = &mut self.circuits[link];
         let Some(proving) = &mut circuit.proving else { return false };
         let Some(probing) = self.rests.iter_mut().find(|probing| probing.link == link) else { return false };
-        let Some(at) = probing.probes.iter().position(|(own, _)| *own == trip) else { return false };
-        probing.probes.remove(at);
-        let in_time = outcome.is_ok_and(|timings| self.counts.probed(&proving.course, &timings));
-        probing.misses += u32::from(!in_time);
-        if in_time {
-            // It stands for a cell of a piece.
-            self.traffic.budget.earn(1);
-        }
+        let Some(probe) = probing.probes.iter_mut().find(|it| it.trip == trip) else { return false };
+        probe.outcome = Some(outcome);
         if let Ok(timings) = outcome {
-            turn.tell(Event::Rest {
-                relays: circuit.relays.clone(),
-                news: RestNews::ProbeCame { probe: trip, in_time },
-            });
             slack_us(&proving.course, &timings)
                 .into_iter()
                 .for_each(|slack_us| _ = circuit.health.timed(slack_us, turn));

@@ -2,6 +2,8 @@
 //!
 //! A planner's refusal says what that is. If its circuits turn out too slow, her probes' times do. The waiver then only grows,
 //! until she plans afresh: after a rest, a move or a change of policy. A session has one waiver, so each begins another.
+//!
+//! A detour looks like a slow link. So a client that has proved waives no more than it did then, until she confirms a move.
 
 use std::time::Duration;
 
@@ -22,6 +24,8 @@ const LONGEST_SEARCH: Duration = Duration::from_secs(45);
 pub struct Waiving {
     /// What circuits are planned and built under.
     pub waived: Waiver,
+    /// The waiver of its first Proved round trip.
+    pub most: Option<Waiver>,
     /// The anchors and times of the latest probe that was late, since a circuit last passed.
     late: Option<Box<(Vec<Disc>, Timings)>>,
     /// When the first of those was, or she first waived more.
@@ -32,7 +36,7 @@ pub struct Waiving {
 
 impl Waiving {
     pub fn new(counts_resends: bool) -> Self {
-        Self { waived: Waiver::default(), late: None, seeking_since: None, counts_resends }
+        Self { waived: Waiver::default(), most: None, late: None, seeking_since: None, counts_resends }
     }
 
     /// Takes a circuit that has failed its probes, or `None` once one has passed.
@@ -56,7 +60,20 @@ impl Core {
 
     /// What this client waives by itself after a refusal.
     fn grown(&self, waived: &Waiver, refusal: &Refusal) -> Option<Waiver> {
+        self.consented(waived, refusal)
+            .filter(|grown| self.waiving.most.as_ref().is_none_or(|most| most.and(grown) == *most))
+    }
+
+    fn consented(&self, waived: &Waiver, refusal: &Refusal) -> Option<Waiver> {
         self.profile.waiver_after(waived, refusal).filter(|_| self.profile.item.is_none())
+    }
+
+    /// What she is told of a refusal for which nothing is waived.
+    fn unwaived(&self, waived: &Waiver, refusal: Refusal) -> crate::Refusal {
+        match self.consented(waived, &refusal) {
+            Some(_) => crate::Refusal::WaivesNoMore(refusal.cause),
+            None => crate::Refusal::Plan(refusal),
+        }
     }
 
     /// If nothing can be proved on the way to her entry, and she has not begun by waiving all.
@@ -69,23 +86,27 @@ impl Core {
 
     /// The same, unless she waives all for it.
     pub(super) fn link_bar(&self) -> Option<crate::Refusal> {
-        self.link_refusal().filter(|it| self.grown(&self.profile.waived, it).is_none()).map(crate::Refusal::Plan)
+        let waived = &self.profile.waived;
+        self.link_refusal().filter(|it| self.grown(waived, it).is_none()).map(|it| self.unwaived(waived, it))
     }
 
     /// Takes a refusal that leaves her with no circuit. Returns it, with any waiver that would help, unless she now waives that.
-    pub(super) fn unless_waived(&mut self, mut refusal: Refusal, turn: &mut Turn) -> Option<Refusal> {
+    pub(super) fn unless_waived(&mut self, mut refusal: Refusal, turn: &mut Turn) -> Option<crate::Refusal> {
+        if refusal.is_for_outage() {
+            return Some(crate::Refusal::AnchorDown);
+        }
         if self.profile.anyway == Consent::None {
-            return Some(refusal);
+            return Some(crate::Refusal::Plan(refusal));
         }
         if !refusal.cause.is_lasting() && !self.progress.chooser.as_ref()?.believes_refusals() {
-            return Some(Refusal { waiver: None, ..refusal });
+            return Some(crate::Refusal::Plan(Refusal { waiver: None, ..refusal }));
         }
         if refusal.waiver.is_none() && refusal.cause.wants_a_quicker_way() {
             refusal.waiver = self.waiver_by_probe();
         }
         let grown = self.grown(&self.waiving.waived, &refusal);
         tracing::debug!(cause = ?refusal.cause, parts = ?grown.as_ref().map(Waiver::parts), "refused, and may waive");
-        let Some(waived) = grown else { return Some(refusal) };
+        let Some(waived) = grown else { return Some(self.unwaived(&self.waiving.waived, refusal)) };
         (self.waiving.waived, self.waiving.late) = (waived, None);
         self.waiving.seeking_since.get_or_insert(turn.now);
         self.leave_all(turn);

@@ -466,6 +466,12 @@ impl Prospects {
         let mut told = nearest_miss.map_or(refusal, |(refusal, _)| refusal.clone());
         let waivers = self.eligible(errand).filter_map(|it| it.refusal.as_ref()?.waiver.as_ref());
         told.waiver = waivers.min_by_key(|waiver| (waiver.never_twice, waiver.parts())).cloned();
+        // She may be the first to notice that a bureau which would prove is down.
+        if self.eligible(errand).any(|it| it.silences > 0 && told.bureaus.contains(&it.bureau.name))
+            || told.is_for_outage()
+        {
+            told = told.for_outage();
+        }
         told.bureaus.retain(|name| self.all.iter().all(|it| it.bureau.name != *name));
         for it in self.all.iter_mut().filter(|it| it.refusal.as_ref().is_none_or(|it| !it.cause.is_lasting())) {
             it.passed_until = Stamp::default();

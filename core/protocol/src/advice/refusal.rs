@@ -11,7 +11,8 @@ pub struct Refusal {
     pub cause: Cause,
     /// Other endpoints that should prove from the same place under the same policy, nearest first.
     pub bureaus: Vec<String>,
-    /// The least that she could waive, with all that she has waived already, and then get a circuit.
+    /// The least that she could waive, with all that she has waived already, and then get a circuit. An empty one says
+    /// that she need waive no more, once [an outage](Self::for_outage) is over.
     pub waiver: Option<Waiver>,
 }
 
@@ -135,6 +136,16 @@ impl Cause {
 
 impl Refusal {
     pub const MOST_BUREAUS: usize = 3;
+
+    /// An anchor that could prove her policy is down. No release waives anything for this cause and this waiver.
+    #[must_use]
+    pub fn for_outage(self) -> Self {
+        Self { cause: Cause::ProbesFail, waiver: Some(Waiver::default()), ..self }
+    }
+
+    pub fn is_for_outage(&self) -> bool {
+        self.waiver.as_ref().is_some_and(Waiver::is_empty)
+    }
 }
 
 impl From<Cause> for Refusal {

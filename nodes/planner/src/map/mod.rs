@@ -17,7 +17,8 @@ mod tick;
 use std::collections::BTreeSet;
 
 use alibi_base::PublicKey;
-use alibi_records::snapshot::{Entry, Kind};
+use alibi_records::roster::{Member, Role, Roster};
+use alibi_records::snapshot::{CircuitKey, Entry, Kind};
 use foldhash::HashMap;
 
 pub use self::alarm::Alarm;
@@ -70,6 +71,8 @@ pub struct Map {
     nodes: HashMap<RelayId, Node>,
     landmarks: BTreeSet<RelayId>,
     endpoints: BTreeSet<RelayId>,
+    /// The roster's steady anchors, listed or not.
+    enrolled: Vec<Entry>,
     pub(crate) places: Places,
     pub(crate) sites: Sites,
     pub(crate) links: Links,
@@ -82,6 +85,12 @@ pub struct Map {
     listening: briefing::Listening,
     /// When an alarm about a stage from each landmark was last given.
     alarms: HashMap<RelayId, alarm::Raised>,
+}
+
+/// A node that is not there, and has room for all.
+pub(crate) fn supposed(key: PublicKey, kind: Kind) -> Entry {
+    let (address, circuit_key) = (([0; 4], 0).into(), CircuitKey([0; 32]));
+    Entry { key, address, circuit_key, operator: key, capacity: 1_000_000, kind }
 }
 
 impl Map {
@@ -124,6 +133,26 @@ impl Map {
             self.landmarks.remove(&id);
             self.supplies.withdraw(&mut node);
         }
+    }
+
+    pub fn enrol(&mut self, roster: &Roster) {
+        let entry = |member: &Member| {
+            let (key, name) = (member.key, member.name.clone());
+            let kind = match member.role {
+                Role::Landmark { surveyed, steady: steady @ true } => Kind::Landmark { surveyed, steady, root: None },
+                Role::Endpoint { surveyed, steady: steady @ true } => {
+                    Kind::Endpoint { name, surveyed, steady, root: None }
+                }
+                _ => return None,
+            };
+            Some(supposed(key, kind))
+        };
+        self.enrolled = roster.members().filter_map(entry).collect();
+    }
+
+    /// The enrolled anchors that are silent or unlisted.
+    pub(crate) fn anchors_down(&self) -> impl Iterator<Item = &Entry> {
+        self.enrolled.iter().filter(|entry| self.find(&entry.key).is_none_or(|node| !node.missed_by.is_empty()))
     }
 
     /// A map with the same links and the nodes that answer, all idle and blameless, on which to try changes.

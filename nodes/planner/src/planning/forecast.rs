@@ -127,7 +127,7 @@ impl<'a> Forecaster<'a> {
     }
 
     /// Whether a circuit with this weighed slack can be drawn to any of these.
-    fn has_circuit(&self, bureaus: &[&'a Node], least: i32, random: &mut impl Rng) -> bool {
+    pub fn has_circuit(&self, bureaus: &[&'a Node], least: i32, random: &mut impl Rng) -> bool {
         let mut is_drawn = |bureau| {
             let drawn = self.toward(bureau, |search| spare(search, random));
             drawn.ok().flatten().is_some_and(|spare| spare.weighed >= least)

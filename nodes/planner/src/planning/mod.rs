@@ -13,6 +13,7 @@ mod field;
 mod forecast;
 mod graph;
 mod lengthening;
+mod outage;
 mod reach;
 mod scene;
 mod score;
@@ -77,6 +78,7 @@ pub struct Planning {
     bureaus: InUse<(Hash, u32), Vec<String>>,
     /// The present second, and the refusals in it that named other bureaus only as advice.
     advised: Mutex<(u32, u32)>,
+    all_up: Mutex<Option<std::sync::Arc<outage::AllUp>>>,
 }
 
 impl Planning {
@@ -87,6 +89,7 @@ impl Planning {
             refusals: InUse::new(KEPT_REFUSALS),
             bureaus: InUse::new(KEPT_REFUSALS),
             advised: Mutex::default(),
+            all_up: Mutex::default(),
         }
     }
 
@@ -131,11 +134,14 @@ impl Planning {
             || refusal.cause == Cause::TooFewRelays && would_waive
             || matches!(refusal.cause, Cause::EndpointInside(_)) && request.may_redirect;
         let (all, is_new_to_her) = (Waiver::of_all(&request.goal.policy), !request.can_wait);
-        if refusal.cause.rules_out_proof() && all.parts() == request.waived.parts() + 1 {
+        let is_weighed = may_help
+            && (would_waive || advises || is_examined || is_new_to_her && self.has_time_to_advise(map.now_s()));
+        if let Some(least) = is_weighed.then(|| self.waiver_but_for_outage(map, request, her, random)).flatten() {
+            refusal =
+                if least == request.waived { refusal.for_outage() } else { Refusal { waiver: Some(least), ..refusal } };
+        } else if refusal.cause.rules_out_proof() && all.parts() == request.waived.parts() + 1 {
             refusal.waiver = Some(all);
-        } else if may_help
-            && (would_waive || advises || is_examined || is_new_to_her && self.has_time_to_advise(map.now_s()))
-        {
+        } else if is_weighed {
             refusal.waiver = self.waiver(map, request, her, random);
         }
         Answer::Refused(refusal)

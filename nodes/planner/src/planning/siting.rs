@@ -3,12 +3,10 @@
 //! A planner is never told who asks. It counts refused reporters in *groups*, by their area, countries and bureau, and only
 //! sums over groups ever leave it. A small group is in no sum, since the sites that help it would show where it is.
 
-use std::net::SocketAddr;
-
 use alibi_base::{Hash, PublicKey};
 use alibi_proof::{Disc, Point, Policy};
 use alibi_protocol::advice::{Answer, Cause, FEWEST_HOPS, Goal, LastMile, Purpose, RelayId, Request};
-use alibi_records::snapshot::{CircuitKey, Entry, Kind};
+use alibi_records::snapshot::{Entry, Kind};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -17,7 +15,7 @@ use super::forecast::Forecaster;
 use super::setting::Setting;
 use super::whereabouts::{Basis, Whereabouts};
 use super::{Planning, Settings};
-use crate::map::{Area, Map, Spot, Traffic};
+use crate::map::{Area, Map, Spot, Traffic, supposed};
 
 /// A group counts only once it has shown so many lots, and so has at least so many reporters.
 const FEWEST_LOTS: u32 = 5;
@@ -26,8 +24,6 @@ const MOST_GROUPS: usize = 100_000;
 const COUNTED_S: u32 = 7 * 86_400;
 const SWEEP_EVERY_S: u32 = 3_600;
 const SITE_RADIUS_M: u32 = 1_000;
-/// A supposed node has room for all.
-const SUPPOSED_CAPACITY: u32 = 1_000_000;
 
 /// One of 64 numbers, drawn from a reporter's key and policy. Many reporters share each, so it names none.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -200,11 +196,8 @@ impl Addition {
             Self::Bureau => vec![Kind::Endpoint { name: format!("\n{number}"), surveyed, steady, root: None }],
             Self::Volunteers => vec![Kind::Volunteer { claimed: site, ipv6: None }; FEWEST_HOPS],
         };
-        let entry = |(kind, copy): (Kind, u8)| {
-            let key = PublicKey(Hash::of("alibi site", &(number, &kind, copy)).0);
-            let (address, capacity) = (SocketAddr::from(([0; 4], 0)), SUPPOSED_CAPACITY);
-            Entry { key, address, circuit_key: CircuitKey([0; 32]), operator: key, capacity, kind }
-        };
+        let entry =
+            |(kind, copy): (Kind, u8)| supposed(PublicKey(Hash::of("alibi site", &(number, &kind, copy)).0), kind);
         kinds.into_iter().zip(0..).map(entry).collect()
     }
 }

@@ -4,6 +4,7 @@ mod finding;
 mod forecasts;
 mod learning;
 pub(crate) mod long;
+mod outages;
 mod slander;
 
 use alibi_base::{Hash, PublicKey};

@@ -63,6 +63,14 @@ fn her_bounds_keep_payload_from_any_relay_that_may_be_inside_them() {
 }
 
 #[test]
+fn contacts_name_no_landmark_by_a_centre_that_it_may_be_far_from() {
+    let mut listed = Sim::new(1, |_| {}).bureau.listed;
+    listed[4].kind = super::landmark("48.7,6.2");
+    assert!(listed[super::LANDMARK].disc().radius_m > 1_000_000);
+    assert_eq!(alibi_protocol::Contacts::sample(listed.iter(), 0).landmarks, [(listed[4].peer(), listed[4].place())]);
+}
+
+#[test]
 fn lower_counts_stop_what_has_passed_them_already() {
     let with_one_unproved = || {
         let mut sim = working_with(1, |it| it.max_unproved = None);

@@ -163,6 +163,43 @@ fn slow_her_link(sim: &mut Sim) {
 }
 
 #[test]
+fn nothing_is_waived_for_an_outage_and_she_goes_on_once_it_is_over() {
+    use alibi_protocol::advice::{self, Answer, Cause};
+    let mut sim = start("AU CN", Waiver::default(), |_| {});
+    sim.bureau.instead = Some(Answer::Refused(advice::Refusal::from(Cause::NoWayAround).for_outage()));
+    assert_eq!(sim.try_one().refused, Some(Refusal::AnchorDown));
+    sim.bureau.instead = None;
+    sim.run_s(30);
+    assert!(sim.try_one().is_proved() && signed(&sim) == [["AU, CN", ""].map(String::from)].into());
+}
+
+#[test]
+fn whoever_slows_a_client_that_has_proved_makes_it_waive_no_more_until_she_confirms_a_move() {
+    let mut sim = start("AU CN GB", waiver("GB"), |_| {});
+    assert!(sim.try_one().is_proved());
+    slow_her_link(&mut sim);
+    sim.bureau.needs_waived = waiver("AU CN GB");
+    sim.load(120, 1.0);
+    // Nor does a rest make it forget.
+    sim.run_s(300);
+    sim.load(60, 1.0);
+    assert_eq!(signed(&sim), [["AU, CN", "GB"].map(String::from)].into());
+    assert!(matches!(sim.try_one().refused, Some(Refusal::WaivesNoMore(_))));
+    sim.core.confirm(sim.profile.hint.map(|it| *it), sim.now, &mut sim.shared);
+    sim.load(60, 1.0);
+    assert!(signed(&sim).contains(&["", "AU, CN, GB"].map(String::from)), "{:?}", signed(&sim));
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_whoever_slows_her_link_before_she_has_proved_makes_her_waive_nothing() {
+    let mut sim = start("AU CN", Waiver::default(), |_| {});
+    slow_her_link(&mut sim);
+    sim.load(60, 1.0);
+    assert!(signed(&sim).iter().all(|[_, waived]| waived.is_empty()), "a known issue");
+}
+
+#[test]
 #[should_panic(expected = "a known issue")]
 fn known_issue_her_next_command_on_a_slow_link_does_not_seek_the_same_waiver_again() {
     let mut sim = start("AU CN", Waiver::default(), |_| {});

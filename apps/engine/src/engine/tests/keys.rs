@@ -53,3 +53,16 @@ fn a_running_client_follows_a_change_of_keys_and_then_takes_no_later_snapshot_fr
     sim.run_s(31);
     assert_eq!(sim.try_one().refused, Some(Refusal::UnknownSigner));
 }
+
+/// Her relays know of the change. The former operator still has a bureau's host, and a copy of the old key.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_one_who_has_not_connected_since_a_change_of_keys_believes_no_former_operator() {
+    let mut sim = before_a_change(1);
+    sim.bureau.forges_heads = true;
+    let (head, anchors) = sim.bureau.head(sim.bureau.snapshot);
+    let sign = alibi_protocol::signpost::bureau_sign(head, sim.bureau.successions.pop(), &anchors, 0).unwrap();
+    sim.signs = (0..super::RELAYS).map(|relay| (relay, sign.clone())).collect();
+    sim.bureau.forges_heads = false;
+    assert!(!sim.try_one().is_proved(), "a known issue");
+}

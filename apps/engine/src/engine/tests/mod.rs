@@ -25,6 +25,7 @@ mod room;
 mod schedule;
 mod sim;
 mod start;
+mod stops;
 mod storms;
 mod trouble;
 mod uploads;

@@ -183,3 +183,33 @@ fn a_rest_resets_a_tcp_connection_and_its_relays_are_probed_before_they_carry_ag
     let in_time = news(&sim).into_iter().filter(|it| matches!(it, RestNews::ProbeCame { in_time: true, .. })).count();
     assert_eq!((in_time, Vec::from_iter(verdicts(&sim).into_values())), (3, vec![[41, 4]]));
 }
+
+/// Each piece has three cells, and every other packet of hers that is no payload is late or lost.
+#[test]
+fn a_probe_that_is_overdue_or_lost_breaks_the_row_that_ends_a_rest() {
+    for detour in [Some(Duration::from_millis(400)), None] {
+        let mut sim = uploading(1, |_| {});
+        sim.bureau.routes.truncate(1);
+        send(&mut sim, 20, RTT);
+        sim.diversion = DETOUR;
+        send(&mut sim, 3, 20 * RTT);
+        let mut count = 0;
+        sim.detour = Box::new(move |from, _, is_payload| {
+            count += u32::from(from == CLIENT && !is_payload);
+            if from == CLIENT && !is_payload && count % 2 == 0 { detour } else { Some(Duration::ZERO) }
+        });
+        send(&mut sim, 1, RTT);
+        sim.run_s(5);
+        let (mut row, mut last) = (0, None);
+        let left = news(&sim)
+            .into_iter()
+            .filter_map(|it| if let RestNews::ProbeLeft(probe) = it { Some(probe) } else { None });
+        for probe in left.filter(|_| rests(&sim) == 1) {
+            row = if news(&sim).contains(&RestNews::ProbeCame { probe, in_time: true }) { row + 1 } else { 0 };
+            last = last.max(Some(row));
+        }
+        let relays = verdicts(&sim).into_iter().find(|(_, counts)| counts[1] >= 4).unwrap().0;
+        assert!(last.is_some_and(|longest| longest < 3), "{last:?}");
+        assert!(sim.core.counts.probes_wanted(&relays).is_some());
+    }
+}

@@ -1,0 +1,36 @@
+//! What still leaves on a circuit once it is stopped. From outside, a cued probe looks like a cued request.
+
+use std::time::Duration;
+
+use alibi_proof::Timing;
+use rand::Rng;
+
+use super::sim::Sim;
+use super::{RTT, ask_twice};
+use crate::Event;
+
+#[test]
+fn under_echo_and_never_twice_no_payload_cell_takes_a_cue_after_its_circuit_has_passed_its_count() {
+    let mut stops = 0;
+    for seed in 0..40 {
+        let mut sim = Sim::new(seed, |profile| {
+            ask_twice(profile, true);
+            (profile.timing, profile.max_unproved) = (Timing::Echo, Some(seed as u32 % 3));
+        });
+        sim.request_bytes = [400, 5_000, 20_000][seed as usize / 3 % 3];
+        for _ in 0..6 {
+            sim.diversion = Duration::ZERO;
+            sim.load(2, 30.0);
+            sim.diversion = RTT.mul_f32(sim.random.random_range(0.5..8.0));
+            sim.load(1, 30.0);
+        }
+        // It checks each payload cell against the count at the moment that the cell left.
+        sim.history();
+        let sent = sim
+            .events
+            .iter()
+            .filter_map(|(_, it)| if let Event::Sent { relays, .. } = it { Some(relays) } else { None });
+        stops += std::collections::BTreeSet::from_iter(sent.filter(|it| sim.core.counts.has_stopped(it))).len();
+    }
+    assert!(stops >= 100, "{stops}");
+}

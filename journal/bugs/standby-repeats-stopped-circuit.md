@@ -1,0 +1,16 @@
+# A standby went on through all the relays of a stopped circuit
+
+Cases: `twice/standby-repeats-stopped-circuit`.
+
+**Found by** the independent tests of 0.9.0.
+
+**It showed** under never-twice: the standby was the stopped circuit with more volunteers in its middle, and took over with a count of zero.
+
+**Cause.** Only the drawing of a route ruled such a circuit out. The prover matched exactly the same relays.
+
+**Fix.** The prover refuses any circuit that contains a stopped one.
+A capture had also shown more cued cells on some stopped circuits than their probes explain. From within, in 40 seeded runs under `echo` and never-twice, no payload cell left on a circuit that had passed its count.
+
+**Tests.** `more_relays_beside_those_of_a_stopped_circuit_make_no_new_one` in the prover, and the engine's `tests/stops.rs`.
+
+**Cost.** Once a session has stopped a circuit, each clearance looks up as many as 43 sums in place of one.
