@@ -40,11 +40,13 @@ export function showCompose(view, home) {
   newest_ms = home.items.reduce((newest, item) => Math.max(newest, item.posted_ms), 0);
 }
 
-/** In one column her items come last, so the one that she has just posted is brought into view. Call it once that is drawn. */
+/** Repeats how the item stands that she has just posted. Call it once her items are drawn. */
 export function showPosted() {
-  if (newest_ms <= before_ms) return;
-  before_ms = Infinity;
-  if (matchMedia("(max-width: 907px)").matches) document.querySelector("#items > li")?.scrollIntoView({ block: "center" });
+  const row = newest_ms > before_ms ? document.querySelector("#items > li") : null;
+  const parts = [...row?.querySelectorAll(".standing, .facts, .behind, :scope > .notice") ?? []];
+  const [shown, words] = [byId("just-posted", HTMLElement), parts.length ? ["What you have just posted:"] : []];
+  if (shown.textContent === [...words, ...parts.map((part) => part.textContent)].join("")) return;
+  shown.replaceChildren(...words, ...parts.map((part) => part.cloneNode(true)));
 }
 
 /** Puts an item that cannot go back in the form, with its files. @param {import("./view.js").Posted} item */

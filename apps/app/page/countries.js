@@ -34,7 +34,7 @@ let reading = Promise.resolve();
 let asking = Promise.resolve();
 /** The number of the only question whose answer may be shown, and what it is about. */
 let [question, forecastFor] = [0, ""];
-let consentFor = "";
+let [consentFor, drawn] = ["", ""];
 /** Whether the town in the form is other than the saved one; an item finds no network; a hidden tab has stopped asking. */
 let [isTownUnsaved, isOffline, hasLapsed] = [false, false, false];
 
@@ -98,7 +98,8 @@ function draw() {
   const { never } = policy();
   const chips = never.map((code) => chip(names[code] ?? code, () => change([code], false)));
   map.show(never);
-  byId("chosen", HTMLElement).replaceChildren(...(chips.length ? chips : ["Click each country that your work must not pass through."]));
+  // A click is lost if its button is replaced while it is pressed.
+  if (drawn !== (drawn = JSON.stringify(never))) byId("chosen", HTMLElement).replaceChildren(...(chips.length ? chips : ["Click each country that your work must not pass through."]));
   byId("avoiding", HTMLElement).textContent = hasPolicy() ? sentence(inWords(policy())) : "First choose the countries to avoid.";
   // Her consent was to waiving some of the countries that she had then.
   if (consentFor !== (consentFor = JSON.stringify(policy()))) anyway.checked = false;

@@ -44,7 +44,7 @@ export async function attempt(part, work) {
   controls.forEach((control) => control.toggleAttribute("disabled", true));
   await work().catch((cause) => alert?.replaceChildren(sentence(cause)));
   controls.forEach((control) => control.toggleAttribute("disabled", false));
-  if (focused instanceof HTMLElement && document.activeElement === document.body) focused.focus({ preventScroll: true });
+  if (focused instanceof HTMLElement && document.activeElement === document.body) focused.focus();
 }
 
 /**

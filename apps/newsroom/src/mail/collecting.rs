@@ -26,6 +26,7 @@ use super::counting::Counting;
 use super::entry::TURN_POLL;
 use super::mailbox::open;
 use super::proved::Unbrought;
+use super::record::may_ask;
 use super::{Fetched, Host, Interrupted, Mailbox, Record, pause, roster, unless_stopped};
 use crate::transfer::{Line, Tally};
 use alibi_client::{Bureaus, Consent, Profile, Refusal, Settings};
@@ -202,6 +203,11 @@ impl Mailbox<'_> {
             let why = anyhow!("no bureau has given it again; to give it up, remove {}", mark.display());
             collected.troubles.insert(0, why.context(format!("the reply {id} is damaged in your home")));
         }
+        if !collected.has_stopped && !collected.answered.is_empty() {
+            let stop = Record::of(self.reporter).certify_the_rest(&profile, host).await.err();
+            collected.has_stopped = stop.as_ref().is_some_and(|why| why.is::<Spent>());
+            collected.troubles.extend(stop.filter(|_| !collected.has_stopped));
+        }
         if let Some(list) = collected.roster.as_ref().and_then(|roster| roster.disowned.clone())
             && !collected.has_stopped
         {
@@ -252,7 +258,8 @@ impl Mailbox<'_> {
         let terms = Profile { anyway, ..profile.clone() };
         let outcome = self.fetch_all(&line, profile, errand, collected, host).await;
         if outcome.is_ok() && is_expected {
-            let certify = async { Record::of(self.reporter).certify(&line, &terms, |item| item.anyway).await };
+            let certify =
+                async { Record::of(self.reporter).certify(&line, |item| may_ask(&terms, item, item.anyway)).await };
             unless_stopped(host, certify).await.ok();
         }
         line.client().hush();

@@ -440,6 +440,16 @@ impl Entry {
         }
     }
 
+    /// Returns what works out the inbox's name for its parcel, as that now is. That blocks.
+    pub fn namer(&self, reporter: Reporter) -> impl FnOnce() -> io::Result<UploadId> + use<> {
+        let (parcel, name, tag) = (self.parcel(), self.item.label().to_string(), self.item.tag);
+        move || {
+            let (size, sha256) = File::open(parcel).and_then(measure)?;
+            let manifest = Manifest { name, size, sha256 };
+            Ok(manifest.id(&upload::secret(&reporter, tag, &manifest)))
+        }
+    }
+
     fn has_sound_cover(&self, reporter: &Reporter) -> bool {
         let opened = File::open(self.parcel()).map(|parcel| Parcel::open(parcel, &reporter.identity));
         matches!(opened, Ok(Err(Unopened::NotYours)))
@@ -511,13 +521,10 @@ impl Entry {
         let is_sound = self.has_sound_cover(reporter) && self.checker(reporter.clone())().is_ok();
         if !is_sound {
             // What she cannot read says nothing of the bureau's copy.
-            let (Ok((size, sha256)), Ok(_)) =
-                (File::open(self.parcel()).and_then(measure), contents(&self.folder, reporter))
-            else {
+            let (Ok(own), Ok(_)) = (self.namer(reporter.clone())(), contents(&self.folder, reporter)) else {
                 return false;
             };
-            let manifest = Manifest { name: self.item.label().to_string(), size, sha256 };
-            if self.item.stored_as == Some(manifest.id(&upload::secret(reporter, self.item.tag, &manifest))) {
+            if self.item.stored_as == Some(own) {
                 return true;
             }
         }

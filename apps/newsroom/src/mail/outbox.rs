@@ -18,6 +18,7 @@ use super::asking::{Counter, Spent, Unjudged, attempts, has_no_inbox, in_session
 use super::counting::Counting;
 use super::entry::{self, Entry, TURN_POLL, UNASKED};
 use super::keeping::{Opens, Stored};
+use super::record::may_ask;
 use super::round::Round;
 use super::sending::Attempt;
 use super::{
@@ -183,12 +184,19 @@ impl<'a> Outbox<'a> {
         Ok(())
     }
 
-    /// Has every item go to these bureaus, also one that is stored at another.
+    /// Asks after the stored items that a [redirection](Self::redirect) would send again, since their bureau may have removed
+    /// them. One whose bureau does not answer can still go.
+    pub async fn ask_before_leaving(&self, bureaus: &Bureaus, host: &impl Host) -> anyhow::Result<()> {
+        self.ask_after_all(|_, bureau| !bureaus.allows(bureau), &Counting::new(host)).await.map(drop)
+    }
+
+    /// Has every item go to these bureaus, also one that is stored at another, unless that has removed it on purpose.
     pub fn redirect(&self, bureaus: &Bureaus) -> anyhow::Result<()> {
         self.change_all(|item| {
             item.terms.bureau = Some(bureaus.to_string());
             item.begun_at.take_if(|bureau| !bureaus.allows(bureau));
-            if matches!(&item.state, State::Stored { bureau, .. } if !bureaus.allows(bureau)) {
+            let is_elsewhere = matches!(&item.state, State::Stored { bureau, .. } if !bureaus.allows(bureau));
+            if is_elsewhere && item.keeping() != Some(Keeping::Removed) {
                 item.state = State::Waiting { trouble: None };
             }
         })
@@ -214,7 +222,8 @@ impl<'a> Outbox<'a> {
                 attempt.send(line, profile).await
             };
             match sent.await {
-                Ok(sent) => return Ok(Some(sent.facts())),
+                Ok(Some(sent)) => return Ok(Some(sent.facts())),
+                Ok(None) => {}
                 Err(why) if why.is::<Stuck>() || why.is::<Interrupted>() || why.is::<BadInput>() => return Err(why),
                 Err(why) if matches!(why.downcast_ref(), Some(Refusal::UnknownBureau { .. })) => return Err(why),
                 Err(why) => host.tell(entry.item(), News::Delayed(&why)),
@@ -232,16 +241,16 @@ impl<'a> Outbox<'a> {
     /// delayed, but for items that are [`Stuck`].
     pub async fn tend(&self, but_for: Option<ItemId>, host: &impl Host) -> anyhow::Result<bool> {
         let host = &Counting::new(host);
-        Round::new(self, host).run(self.ask_after_all(but_for, host)).await
+        Round::new(self, host).run(self.ask_after_all(|item, _| Some(item.id) != but_for, host)).await
     }
 
-    /// Returns whether it had an answer about each.
-    async fn ask_after_all(&self, but_for: Option<ItemId>, host: &impl Host) -> anyhow::Result<bool> {
+    /// Returns whether it had an answer about each that is meant, given its bureau.
+    async fn ask_after_all(&self, is_meant: impl Fn(&Item, &str) -> bool, host: &impl Host) -> anyhow::Result<bool> {
         let (mut groups, mut is_well) = (Vec::<(String, Vec<Item>)>::new(), true);
-        for item in self.entries()?.all().filter(|it| Some(it.id) != but_for && it.keeping() != Some(Keeping::Removed))
-        {
+        for item in self.entries()?.all().filter(|it| it.keeping() != Some(Keeping::Removed)) {
             let State::Stored { bureau, .. } = &item.state else { continue };
             match groups.iter_mut().find(|(at, items)| at == bureau && items[0].is_asked_after_like(&item)) {
+                _ if !is_meant(&item, bureau) => {}
                 Some((_, items)) => items.push(item),
                 None => groups.push((bureau.clone(), vec![item])),
             }
@@ -282,7 +291,7 @@ impl<'a> Outbox<'a> {
                 return Ok(());
             }
             // Those that she resumes, or posts from now on, have their whole count.
-            if items.iter().filter(|item| item.terms.stop_after.is_some()).all(has_stopped) {
+            if items.iter().filter(|item| self.is_limited(item)).all(has_stopped) {
                 host.allowance().begin_again();
             }
             let longest = if is_well { LONGEST_IDLE_WAIT } else { LONGEST_WAIT };
@@ -394,7 +403,10 @@ impl<'a> Outbox<'a> {
                 // She may have destroyed the record of one that an editor was known to have.
                 let mut fetched = items.iter().filter(|item| fetched.contains(&item.id) && item.keeping().is_none());
                 fetched.try_for_each(|item| record.note(item, &self.folder.join(item.id.to_string())))?;
-                record.certify(&line, &terms, |it| items.iter().any(|item| item.id == it.id)).await.ok();
+                record
+                    .certify(&line, |it| items.iter().any(|item| item.id == it.id) || may_ask(&terms, it, false))
+                    .await
+                    .ok();
             }
             // She may end the program while it waits for the log.
             if line.is_spent() {
@@ -470,8 +482,13 @@ impl<'a> Outbox<'a> {
 
     /// Of every stored item that has a limit, since a session for the next would meet the same trouble.
     fn stop_asking(&self) -> anyhow::Result<()> {
-        let is_limited = |item: &Item| matches!(item.state, State::Stored { .. }) && item.terms.stop_after.is_some();
-        self.entries()?.all().filter(is_limited).try_for_each(|item| self.mark(item.id, UNASKED, true))
+        let must_stop = |item: &Item| matches!(item.state, State::Stored { .. }) && self.is_limited(item);
+        self.entries()?.all().filter(must_stop).try_for_each(|item| self.mark(item.id, UNASKED, true))
+    }
+
+    /// By its own `--stop-after`, or one that she has saved since.
+    fn is_limited(&self, item: &Item) -> bool {
+        item.profile(&self.reporter_now(), None).map_or(true, |profile| profile.stop_after.is_some())
     }
 
     fn mark(&self, id: ItemId, mark: &str, is_set: bool) -> anyhow::Result<()> {

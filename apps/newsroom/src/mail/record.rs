@@ -12,6 +12,7 @@ use std::time::{Duration, SystemTime};
 use alibi_base::{files, wire};
 use alibi_client::{Consent, Profile, Reporter};
 use alibi_parcel::{Draft, MESSAGE, discard, make_folder};
+use alibi_proof::Policy;
 use alibi_protocol::mail::ItemId;
 use alibi_protocol::service::{Reply, Request};
 use alibi_records::verdict::Testimony;
@@ -23,7 +24,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::{Item, State, Stuck, entry, set_mark, unless_gone};
+use super::asking::Spent;
+use super::{Host, Interrupted, Item, State, Stuck, entry, forbid_also, roster, set_mark, unless_gone};
 use crate::transfer::Line;
 
 const FOLDER: &str = "sent";
@@ -65,6 +67,11 @@ pub struct Recorded {
     #[serde(default)]
     outdated: Vec<SignedWord>,
     asked_ms: u64,
+}
+
+/// Whether a session that is not the item's own may name it. One that may waive needs her consent for that item too.
+pub(super) fn may_ask(session: &Profile, item: &Item, has_consent: bool) -> bool {
+    item.policy().is_some_and(|own| session.policy.covers(own)) && (has_consent || session.anyway == Consent::None)
 }
 
 impl Slip {
@@ -207,27 +214,50 @@ impl<'a> Record<'a> {
         Ok(unless_gone(fs::remove_file(self.path(slip.posted_ms, slip.id, false)))?)
     }
 
-    /// Asks the log for the certificates that are due, of the items whose own terms allow this session. If that may
-    /// waive, it asks only about the items that her consent `covers`.
+    /// Asks the log for the certificates that are due, of the items that this session [may ask](may_ask) about.
     ///
     /// No other work need fail if this does, since a later session asks again.
-    pub(super) async fn certify(
-        &self,
-        line: &Line,
-        profile: &Profile,
-        covers: impl Fn(&Item) -> bool,
-    ) -> anyhow::Result<()> {
+    pub(super) async fn certify(&self, line: &Line, may_ask: impl Fn(&Item) -> bool) -> anyhow::Result<()> {
+        let due = Vec::from_iter(self.due()?.into_iter().filter(|recorded| may_ask(&recorded.item)));
+        let asks = stream::iter(due).map(|recorded| self.ask(line, recorded));
+        timeout(ASKING_TIME, asks.buffer_unordered(ASKS_AT_ONCE).try_collect::<()>()).await?
+    }
+
+    /// The same for the items that forbid more than this profile does, in sessions that avoid that too, and waive nothing.
+    pub(super) async fn certify_the_rest(&self, usual: &Profile, host: &impl Host) -> anyhow::Result<()> {
+        let mut groups = Vec::<(Policy, Vec<Recorded>)>::new();
+        for recorded in self.due()? {
+            let Some(own) = recorded.item.policy().filter(|own| !usual.policy.covers(own)).cloned() else { continue };
+            match groups.iter_mut().find(|(theirs, _)| *theirs == own) {
+                Some((_, all)) => all.push(recorded),
+                None => groups.push((own, vec![recorded])),
+            }
+        }
+        for (mut policy, all) in groups {
+            forbid_also(&mut policy, &usual.policy);
+            let profile = Profile { policy, anyway: Consent::None, ..usual.clone() };
+            let is_meant = |item: &Item| all.iter().any(|recorded| recorded.item.id == item.id);
+            let certify = async |line: Line| self.certify(&line, is_meant).await;
+            match roster::at_any_bureau(self.reporter, profile, host, certify).await {
+                Err(stop) if stop.is::<Spent>() || stop.is::<Interrupted>() => return Err(stop),
+                // A policy that cannot be proved from here is tried ever more seldom.
+                Err(_) => {
+                    self.due()?.iter().filter(|it| is_meant(&it.item)).try_for_each(|it| self.update(it, true))?
+                }
+                Ok(()) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Each is marked as asked now, but only in memory. `alibi sent` names any that cannot be read.
+    fn due(&self) -> anyhow::Result<Vec<Recorded>> {
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let is_due = |Recorded { item, asked_ms, .. }: &Recorded| {
-            item.policy().is_some_and(|own| profile.policy.covers(own))
-                && (covers(item) || profile.anyway == Consent::None)
-                && now_ms.abs_diff(*asked_ms) >= LONGEST_WAIT_MS.min(now_ms.abs_diff(item.posted_ms) / 4)
+            now_ms.abs_diff(*asked_ms) >= LONGEST_WAIT_MS.min(now_ms.abs_diff(item.posted_ms) / 4)
         };
-        let open = self.slips()?.into_iter().filter(Slip::is_open);
-        let due = open.filter_map(|slip| self.open(&slip).ok()).filter(is_due);
-        let asks =
-            stream::iter(Vec::from_iter(due)).map(|recorded| self.ask(line, Recorded { asked_ms: now_ms, ..recorded }));
-        timeout(ASKING_TIME, asks.buffer_unordered(ASKS_AT_ONCE).try_collect::<()>()).await?
+        let open = self.slips()?.into_iter().filter(Slip::is_open).filter_map(|slip| self.open(&slip).ok());
+        Ok(open.filter(is_due).map(|recorded| Recorded { asked_ms: now_ms, ..recorded }).collect())
     }
 
     async fn ask(&self, line: &Line, mut recorded: Recorded) -> anyhow::Result<()> {
@@ -248,14 +278,20 @@ impl<'a> Record<'a> {
                 recorded.take(signed, &word);
             }
         }
+        self.update(&recorded, is_open)?;
+        has_answered.then_some(()).context("the log has not answered")
+    }
+
+    /// Replaces one that is open.
+    fn update(&self, recorded: &Recorded, is_open: bool) -> anyhow::Result<()> {
         let _alone = self.turn()?;
         let before = self.path(recorded.item.posted_ms, recorded.item.id, true);
         // She may have removed it meanwhile.
         if before.exists() {
-            self.write(&recorded, is_open)?;
+            self.write(recorded, is_open)?;
             (!is_open).then(|| fs::remove_file(before)).transpose()?;
         }
-        has_answered.then_some(()).context("the log has not answered")
+        Ok(())
     }
 
     fn has(&self, item: &Item) -> bool {

@@ -1,5 +1,6 @@
 //! One attempt to have a bureau store one item, in a session of its own.
 
+mod looking;
 mod shunning;
 
 use std::sync::Arc;
@@ -225,10 +226,15 @@ impl<H: Host> Attempt<'_, H> {
     }
 
     /// If the log refuses the item's first day, and none of it has left, it gets a new tag and is tried again at once.
-    pub async fn send(mut self, mut line: Line, mut profile: Profile) -> anyhow::Result<Sent> {
+    ///
+    /// `None` if the bureau has had it before, and has removed it on purpose.
+    pub async fn send(mut self, mut line: Line, mut profile: Profile) -> anyhow::Result<Option<Sent>> {
+        if self.is_removed(&line).await? {
+            return Ok(None);
+        }
         loop {
             let first_day = match self.send_once(line, profile.clone()).await? {
-                Ok(sent) => return Ok(sent),
+                Ok(sent) => return Ok(Some(sent)),
                 Err(first_day) => first_day,
             };
             self.make_tag(&profile, &Waiver::default(), first_day, false)?;

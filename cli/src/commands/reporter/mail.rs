@@ -171,6 +171,7 @@ pub async fn outbox(asked: &Tend) -> anyhow::Result<ExitCode> {
     if let Some(typed) = &asked.bureau {
         let (bureaus, terminal) = (Bureaus::parse(typed, &reporter.bureaus())?, new_terminal()?);
         outbox.check_names(&bureaus, &terminal).await.context("no item was redirected")?;
+        outbox.ask_before_leaving(&bureaus, &terminal).await.context("no item was redirected")?;
         waived = terminal.waived.take();
         outbox.redirect(&bureaus)?;
     }
