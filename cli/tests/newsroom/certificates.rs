@@ -123,7 +123,7 @@ fn a_later_attempt_reopens_a_certificate() {
 }
 
 /// Restores the log from `backup` beside a blank witness.
-fn lose_every_attempt(room: &mut Newsroom) {
+pub fn lose_every_attempt(room: &mut Newsroom) {
     // The endpoint or her next command would bring the log any receipt that was still unsaved.
     room.network.kill("endpoint-7400");
     for file in crate::files_under(&room.path("ana/data")) {

@@ -10,6 +10,7 @@ mod collecting;
 mod common;
 mod composing;
 mod custody;
+mod dates;
 mod desk_page;
 mod disownings;
 mod editors;

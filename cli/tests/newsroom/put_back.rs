@@ -13,6 +13,7 @@ use alibi_records::receipts::ItemTag;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
+use super::certificates::lose_every_attempt;
 use super::common::{FAR, eventually};
 use super::waiving::{forget, tend_unprovably};
 use super::{Newsroom, STORY, files_under, ids, noise};
@@ -154,4 +155,33 @@ fn a_damaged_list_of_disowned_anchors_is_not_taken_for_none() {
     ["sent --home ana", "outbox --home ana --list"].iter().for_each(|line| room.run(line).fails(1, "disowned.toml"));
     room.run_until("outbox --home ana", |ran| !ran.err.contains("disowned.toml"));
     room.run("sent --home ana").ok();
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_file_whose_waived_attempt_everyone_has_forgotten_is_not_proved() {
+    let mut room = Newsroom::start();
+    room.run("admin backup backup").ok();
+    fs::write(room.path("photo"), "news").unwrap();
+    send_waiving(&room, "photo", FAR);
+    room.network.kill("inbox");
+    ["site", "ana/uploads"].iter().for_each(|folder| fs::remove_dir_all(room.path(folder)).unwrap());
+    room.start_inbox();
+    lose_every_attempt(&mut room);
+    let told = room.until(&format!("send-file --home ana --story {STORY} photo"), |told| told["earlier"].is_object());
+    // After a stall the verdict is that of a second attempt, which the loss puts in doubt.
+    assert!(told["content"] != "proved" && told["earlier"]["sessions"] == 0, "a known issue: {told}");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_item_that_is_sealed_after_a_loss_on_its_day_is_proved() {
+    let mut room = Newsroom::start();
+    room.run("admin backup backup").ok();
+    room.succeed("send lost --home ana");
+    lose_every_attempt(&mut room);
+    room.seal("-m Hello");
+    room.tend_outbox();
+    let told = room.until("desk fetch --home edna --out edna-items", |told| told["items"][0]["facts"].is_object());
+    assert_eq!(told["items"][0]["facts"]["content"], "proved", "a known issue");
 }

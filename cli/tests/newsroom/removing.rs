@@ -104,3 +104,19 @@ fn a_certificate_comes_although_she_has_since_saved_another_policy() {
     .unwrap();
     room.run_until("replies --home ana", |_| room.succeed("sent --home ana")["items"][0]["has_certificate"] == true);
 }
+
+#[test]
+fn a_failed_read_leaves_no_item_out_of_her_record() {
+    let room = Newsroom::start();
+    room.add_editor("nina", super::STORY);
+    let item = room.seal("-m Hello");
+    room.tend_outbox();
+    room.fetch("edna");
+    let (cover, aside) = (room.path(&format!("ana/outbox/{item}/own.sealed")), room.path("aside"));
+    fs::rename(&cover, &aside).and_then(|()| std::os::unix::fs::symlink(&cover, &cover)).unwrap();
+    room.run_until("outbox --home ana", |ran| ran.code == Some(0) || ran.err.contains("own.sealed"))
+        .fails(1, "own.sealed");
+    fs::rename(aside, cover).unwrap();
+    room.until("outbox --home ana", |told| told["items"] == json!([]));
+    assert_eq!(ids(&room.succeed("sent --home ana")["items"]), [item]);
+}
