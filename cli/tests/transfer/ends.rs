@@ -177,7 +177,7 @@ fn send_says_delivered_once_a_service_has_answered_and_not_before() {
 }
 
 #[test]
-fn a_stored_file_is_told_of_although_her_record_cannot_be_written_and_goes_anew_once_that_is_lost() {
+fn a_stored_file_is_told_of_although_her_record_cannot_be_written_and_its_attempt_counts_once_that_is_lost() {
     let bureau = Bureau::start();
     let (network, uploads) = (&bureau.network, bureau.network.path(REPORTER).join("uploads"));
     fs::write(network.path("note"), "a note").unwrap();
@@ -195,9 +195,9 @@ fn a_stored_file_is_told_of_although_her_record_cannot_be_written_and_goes_anew_
     assert!(bureau.stored(&ran) == b"a note", "{ran:?}");
     fs::remove_dir_all(&uploads).unwrap();
     let again = bureau.send("note", "leak").wait();
-    assert!(bureau.stored(&again) == b"a note" && !again.out.contains("Earlier attempts"), "{again:?}");
-    assert_eq!(network.path("inbox/files").read_dir().unwrap().count(), 2, "it takes over no stored bytes");
-    let is_all_proved = crate::tally(&again.out)[1] == 0;
+    assert!(bureau.stored(&again) == b"a note" && again.out.contains("Earlier attempts: 2"), "{again:?}");
+    assert_eq!(network.path("inbox/files").read_dir().unwrap().count(), 1, "it is the same upload");
+    let is_all_proved = again.out.contains("this upload, 0 bytes went Unproved");
     assert_eq!(again.code, Some(if is_all_proved { 0 } else { 1 }), "{again:?}");
 }
 

@@ -7,6 +7,7 @@ use alibi_base::wire;
 use alibi_protocol::mail::{self, Answer, Ask, Held, MAX_ANSWER_BYTES, Search};
 use alibi_protocol::service::{Failure, Reply, Request, UPLOAD_PORT};
 use alibi_protocol::upload::{UploadId, frame};
+use alibi_records::Network;
 use alibi_records::keyholders::{Keyholders, Keyring};
 use alibi_records::masthead::Masthead;
 use alibi_records::receipts::{Day, Doubt, ItemTag};
@@ -72,8 +73,10 @@ pub async fn masthead(line: &Line, reporter: &Reporter, story: &str) -> anyhow::
         Reply::Failed(why) => return Err(why).context("cannot learn who edits the story"),
         reply => reply,
     };
+    // Her client may have followed a change of keys since her home was opened.
+    let network = Network::of(&reporter.home)?;
     let checked = wire::read::<Keyring>(reply.cargo()).ok().and_then(|keyring| {
-        let (masthead, holders) = keyring.verify(&reporter.network, &reporter.identity.public(), story)?;
+        let (masthead, holders) = keyring.verify(&network, &reporter.identity.public(), story)?;
         let masthead = masthead.clone();
         (masthead.nonce == nonce).then_some(Editors { keyring, masthead, holders })
     });

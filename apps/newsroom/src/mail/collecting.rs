@@ -16,6 +16,7 @@ use alibi_proof::Waiver;
 use alibi_protocol::mail::{self, Answer, Ask, Held, ItemId, SPAN_BYTES, Search};
 use alibi_protocol::service::Failure;
 use alibi_protocol::upload::UploadId;
+use alibi_records::Network;
 use alibi_stream::StreamError;
 use anyhow::{Context, anyhow};
 use tokio::task::spawn_blocking;
@@ -29,7 +30,7 @@ use super::proved::Unbrought;
 use super::record::may_ask;
 use super::{Fetched, Host, Interrupted, Mailbox, Record, pause, roster, unless_stopped};
 use crate::transfer::{Line, Tally};
-use alibi_client::{Bureaus, Consent, Profile, Refusal, Settings};
+use alibi_client::{Bureaus, Consent, Profile, Refusal, Reporter, Settings};
 
 /// Spans that are asked for before the one in hand has come.
 const SPANS_AHEAD: usize = 3;
@@ -418,7 +419,9 @@ impl Mailbox<'_> {
     async fn download(&self, counter: &mut Counter, held: &Held) -> anyhow::Result<Result<(), Unopened>> {
         let (partial, path, id) =
             (self.fetch_spans(counter, held, Duration::MAX).await?, self.partial_path(held), held.label.id);
-        let (reporter, kept, mark, held) = (self.reporter.clone(), self.path_of(id), self.damage_mark(id), *held);
+        // The keys may have changed during the download.
+        let reporter = Reporter { network: Network::of(&self.reporter.home)?, ..self.reporter.clone() };
+        let (kept, mark, held) = (self.path_of(id), self.damage_mark(id), *held);
         let keep = move || {
             let (_, sha256) = alibi_protocol::upload::measure(File::open(&path)?)?;
             let opened = open(&path, id, &reporter).and_then(|(mut parcel, reply)| {

@@ -15,6 +15,7 @@ use alibi_parcel::{Draft, MESSAGE, discard, make_folder};
 use alibi_proof::Policy;
 use alibi_protocol::mail::ItemId;
 use alibi_protocol::service::{Reply, Request};
+use alibi_records::Network;
 use alibi_records::verdict::Testimony;
 use alibi_records::word::{SignedWord, Word};
 use alibi_stream::Carrier;
@@ -119,8 +120,8 @@ impl Recorded {
     }
 
     /// What a certificate with this word would say, if it would hold.
-    fn check(&self, word: &SignedWord, reporter: &Reporter) -> Option<Word> {
-        Some(Certificate::new(self.listing.clone(), word.clone()).check(&reporter.network, None).ok()?.word)
+    fn check(&self, word: &SignedWord, network: &Network) -> Option<Word> {
+        Some(Certificate::new(self.listing.clone(), word.clone()).check(network, None).ok()?.word)
     }
 
     fn take(&mut self, signed: SignedWord, word: &Word) {
@@ -266,10 +267,11 @@ impl<'a> Record<'a> {
             Ok(Reply::Body(bytes)) => wire::read::<Option<SignedWord>>(&bytes).ok(),
             _ => None,
         };
-        let kept = recorded.word.as_ref().and_then(|word| recorded.check(word, self.reporter));
+        let network = Network::of(&self.reporter.home)?;
+        let kept = recorded.word.as_ref().and_then(|word| recorded.check(word, &network));
         let (has_answered, mut is_open) = (told.is_some(), told != Some(None));
         if let Some(signed) = told.flatten()
-            && let Some(word) = recorded.check(&signed, self.reporter)
+            && let Some(word) = recorded.check(&signed, &network)
         {
             is_open = !word.is_final();
             let fuller = kept.filter(|kept| kept.shows_more_than(&word));
