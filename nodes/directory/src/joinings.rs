@@ -64,6 +64,7 @@ mod tests {
     use crate::Order;
     use crate::state::Command;
     use crate::state::tests::blank;
+    use crate::succession::Succession;
 
     #[test]
     fn any_number_join_on_one_order_and_the_head_shows_no_key() {
@@ -81,5 +82,28 @@ mod tests {
         assert!((ALL - MOST..ALL).all(|n| state.joinings.by(&key(0, n)) == Some(key(1, n))));
         let keys = [ALL - MOST - 1, ALL - 1].map(|n| [key(0, n), key(1, n)]).concat();
         assert!(!state.head().windows(8).any(|bytes| keys.iter().any(|key| key.0.starts_with(bytes))));
+    }
+
+    #[test]
+    fn an_invitation_that_a_reporter_has_used_again_stays_used_after_a_restore() {
+        let [first, second, ana, stranger] = [1, 2, 3, 4].map(|byte| PublicKey([byte; 32]));
+        let [(mut live, _live), (mut restored, _restored)] = [blank(), blank()];
+        for state in [&mut live, &mut restored] {
+            let enrolled = [first, second].map(|key| Member { key, name: "ana".into(), role: Role::Invitation }).into();
+            state
+                .apply(Command::Order(Order { id: 1, turn: None, enrolled, removed: Vec::new() }, Vec::new()))
+                .unwrap();
+        }
+        live.apply(Command::Join { invitation: first, client: ana }).unwrap();
+        live.apply(Command::Rejoin { invitation: second, client: stranger }).unwrap();
+        assert!(live.member(&second).is_some() && live.member(&stranger).is_none());
+        live.apply(Command::Rejoin { invitation: second, client: ana }).unwrap();
+        let (joinings, (key_changes, marks)) = (live.joinings.clone(), Default::default());
+        let succession =
+            Succession { start: 9, reached: None, last_order: Some(1), key_changes, joinings, marks, closes: false };
+        restored.apply(Command::Succeed(succession)).unwrap();
+        for state in [live, restored] {
+            assert!(state.is_client(&ana) && [first, second].iter().all(|key| state.member(key).is_none()));
+        }
     }
 }

@@ -390,6 +390,9 @@ impl Server {
         });
         self.serve(Callers::Endpoints, |server, _, Redeem { invitation, client }| async move {
             server.replica.propose(&Command::Join { invitation, client }).await?;
+            if server.replica.local(|state| state.may_rejoin(&invitation, &client))? {
+                server.replica.propose(&Command::Rejoin { invitation, client }).await?;
+            }
             server.tell(|state| state.is_client(&client)).await
         });
         self.serve(Callers::Gatekeepers, Self::compare);

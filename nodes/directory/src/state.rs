@@ -138,11 +138,12 @@ impl Machine for State {
                     .for_each(|_| self.ledger.recall_joining());
             }
             Command::Join { invitation, client } => {
-                // The first order stands for all who joined before it.
-                if self.join(invitation, client) && self.last_order.is_some() {
-                    self.joinings.note(&invitation, &client);
-                }
-                self.seal_full_page();
+                let has_joined = self.join(invitation, client);
+                self.tell_of_joining(has_joined, invitation, client);
+            }
+            Command::Rejoin { invitation, client } => {
+                let has_joined = self.rejoin(invitation, client);
+                self.tell_of_joining(has_joined, invitation, client);
             }
             Command::WereAnchors(keys) => {
                 keys.into_iter().filter(|key| !self.view.roster.is_node(key)).for_each(|key| self.listing.revoke(key));
@@ -443,7 +444,8 @@ impl State {
         self.pass_on_marks(reached.map(|_| marks), start);
         let invitations = self.reporters.table().members().filter(|member| member.role == Role::Invitation);
         let used = BTreeSet::from_iter(invitations.filter_map(|it| Some((it.key, joinings.by(&it.key)?))));
-        used.into_iter().for_each(|(invitation, client)| _ = self.join(invitation, client));
+        used.into_iter()
+            .for_each(|(invitation, client)| _ = self.join(invitation, client) || self.rejoin(invitation, client));
         (self.is_closed, self.leapt_from) = (false, reached);
         if closes {
             self.close();
@@ -492,11 +494,35 @@ impl State {
     /// As [`Self::redeem`], and it is noted.
     fn join(&mut self, invitation: PublicKey, client: PublicKey) -> bool {
         let has_joined = self.redeem(invitation, client);
-        if has_joined {
-            self.reporters.note_joining(Ledger::id_of_joining(&invitation));
-            self.trail.extend(&(invitation, client));
+        has_joined.then(|| self.note_joining(invitation, client)).is_some()
+    }
+
+    /// Whether that is a reporter already, and the invitation is still to be used.
+    pub fn may_rejoin(&self, invitation: &PublicKey, client: &PublicKey) -> bool {
+        self.is_client(client) && self.member(invitation).is_some_and(|member| member.role == Role::Invitation)
+    }
+
+    fn rejoin(&mut self, invitation: PublicKey, client: PublicKey) -> bool {
+        let may_rejoin = self.may_rejoin(&invitation, &client);
+        if may_rejoin {
+            self.reporters.remove(invitation);
+            self.record(Event::Joining);
+            self.note_joining(invitation, client);
         }
-        has_joined
+        may_rejoin
+    }
+
+    fn note_joining(&mut self, invitation: PublicKey, client: PublicKey) {
+        self.reporters.note_joining(Ledger::id_of_joining(&invitation));
+        self.trail.extend(&(invitation, client));
+    }
+
+    fn tell_of_joining(&mut self, has_joined: bool, invitation: PublicKey, client: PublicKey) {
+        // The first order stands for all who joined before it.
+        if has_joined && self.last_order.is_some() {
+            self.joinings.note(&invitation, &client);
+        }
+        self.seal_full_page();
     }
 
     fn recall_roster(&mut self, part: RosterPart) {

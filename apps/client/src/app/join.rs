@@ -63,7 +63,7 @@ pub fn join_anew(
     let hiding = change(&saved)?.hidden_from();
     let hidden_from = hiding.as_ref();
     let mut reporter = if is_there(&home.config_path())? {
-        join_again(home, key, invitation, hidden_from, old_relays)?
+        join_again(home, key, invitation, hidden_from, old_relays, change(&saved)? != saved)?
     } else {
         make_home(home, invitation, hidden_from)?
     };
@@ -111,14 +111,15 @@ fn in_full(invitation: &Invitation, hidden_from: Option<&Hiding>, identity: &Ide
     few.may_be_abridged().then(ask).flatten().map_or_else(|| few.clone(), |all| all.before(few))
 }
 
-/// Her own invitation enrols her key again if a restored directory has forgotten it. A newer one only tells her of the
-/// network's present hosts: it must not enrol a key that was revoked.
+/// Her own invitation enrols her key again if a restored directory has forgotten it. A newer one tells her of the
+/// network's present hosts, and is used up. It must not enrol a key that was revoked.
 fn join_again(
     home: Home,
     key: Option<Identity>,
     invitation: &Invitation,
     hidden_from: Option<&Hiding>,
     old_relays: OldRelays,
+    changes_settings: bool,
 ) -> anyhow::Result<Reporter> {
     let in_use = |why| files::blame(home.path(), format!("this home is already in use{why}; give another with --home"));
     let is_same_network =
@@ -144,8 +145,17 @@ fn join_again(
     }
     // A knock knows nothing of the snapshots that she has used, so it is given no key by which to heed a sign.
     match knock(&contacts, hidden_from, &DirectoryKeys::default(), reporter.identity.clone(), None)? {
-        Ok(()) if is_hers => return Err(in_use(", and you have joined with this invitation").into()),
-        Ok(()) => reporter.start_from(&contacts, forgets)?,
+        // An old command that is run again must not undo what she has set since.
+        Ok(()) if is_hers && changes_settings => {
+            let why = "you have joined with this invitation already; `alibi settings` changes your settings";
+            return Err(files::blame(home.path(), why).into());
+        }
+        Ok(()) => {
+            redeem(&reporter.identity, invitation, &contacts, hidden_from, &DirectoryKeys::default())?;
+            if !is_hers {
+                reporter.start_from(&contacts, forgets)?;
+            }
+        }
         Err(Refusal::Dismissed(Dismissal::NotEnrolled)) if is_hers => {
             redeem(&reporter.identity, invitation, &contacts, hidden_from, &DirectoryKeys::default())?
         }

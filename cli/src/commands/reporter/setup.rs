@@ -124,7 +124,10 @@ pub fn join(asked: Join) -> anyhow::Result<ExitCode> {
     writeln!(stdout(), "Joined {} as {}.", reporter.network.name, reporter.identity.public())?;
     writeln!(stdout(), "Bureaus: {}", reporter.bureaus().join(", "))?;
     if was_in_use {
-        writeln!(stdout(), "This home keeps its key, and any receipts that wait in it go with the next command.")?;
+        writeln!(
+            stdout(),
+            "This home had already joined. It keeps its key, and any receipts that wait in it go with the next command."
+        )?;
     }
     show_position(&reporter)
 }

@@ -102,4 +102,9 @@ pub enum Command {
         editor: PublicKey,
         spare: PublicKey,
     },
+    /// As [`Command::Join`], for a reporter who is enrolled already. It only uses up the invitation.
+    Rejoin {
+        invitation: PublicKey,
+        client: PublicKey,
+    },
 }
