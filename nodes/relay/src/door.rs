@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
-use std::net::{SocketAddr, TcpListener};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::os::fd::{AsFd, BorrowedFd};
 
 use alibi_base::{Identity, Stamp};
@@ -37,13 +37,21 @@ struct Hall {
 
 /// Whether some program listens on port 443. Trying to bind it would not tell a user who lacks the privilege.
 pub fn is_web_port_taken() -> bool {
+    !listening_on(WEB_PORT).is_empty()
+}
+
+/// The addresses at which this machine's programs listen on a TCP port.
+pub(crate) fn listening_on(port: u16) -> Vec<IpAddr> {
     const LISTENING: &str = "0A";
-    let is_there = |line: String| {
-        let fields = Vec::from_iter(line.split_whitespace());
-        matches!(fields[..], [_, own, _, LISTENING, ..] if own.ends_with(&format!(":{WEB_PORT:04X}")))
+    let address_in = |line: String| {
+        let [_, own, _, LISTENING, ..] = Vec::from_iter(line.split_whitespace())[..] else { return None };
+        let words = own.strip_suffix(&format!(":{port:04X}"))?.as_bytes().chunks(8);
+        let word = |digits| u32::from_str_radix(str::from_utf8(digits).ok()?, 16).ok().map(u32::to_ne_bytes);
+        let bytes = words.map(word).collect::<Option<Vec<_>>>()?.concat();
+        <[u8; 4]>::try_from(&bytes[..]).map(IpAddr::from).or(<[u8; 16]>::try_from(&bytes[..]).map(IpAddr::from)).ok()
     };
     let tables = ["/proc/net/tcp", "/proc/net/tcp6"].into_iter().flat_map(File::open);
-    tables.flat_map(|table| BufReader::new(table).lines().map_while(Result::ok)).any(is_there)
+    tables.flat_map(|table| BufReader::new(table).lines().map_while(Result::ok)).filter_map(address_in).collect()
 }
 
 impl Door {

@@ -72,7 +72,9 @@ impl<H: Hook> Node<H> {
         }
         let door = Door::open(&config, &identity, socket.local_addr())?;
         let outside_port = config.listed_port();
-        let router = config.ask_router.then(|| Router::keep_asking(socket.local_addr(), outside_port)).transpose()?;
+        let has_tcp = door.as_ref().is_some_and(|door| door.ports().contains(&socket.local_addr().port()));
+        let router =
+            config.ask_router.then(|| Router::keep_asking(socket.local_addr(), has_tcp, outside_port)).transpose()?;
         let month = config.caps.monthly_gb.map(|cap| Month::open(&home.data(), cap, None)).transpose()?;
         let started = clock::now();
         let mut carrier = Carrier::new(&config, &identity, &network, hook, &mut rand::rng());
