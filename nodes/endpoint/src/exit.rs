@@ -1,23 +1,26 @@
 //! The web exit: streams to sites that the bureau does not list.
 //!
 //! A name is looked up once, here. Only its global addresses are tried, so nothing that a name's owner answers can turn
-//! the exit on the bureau's own machines.
+//! the exit on the bureau's own machines, or on any other that the network knows as the cooperative's.
+
+mod route;
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::PublicKey;
 use alibi_protocol::service::Failure;
+use alibi_records::roster::Role;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::Config;
+use crate::backend::Backend;
 use crate::connecting::connect;
 
 const LOOK_UP_TIME: Duration = Duration::from_secs(10);
@@ -52,14 +55,15 @@ const SPECIAL_V6: [([u16; 2], u32); 4] =
 #[derive(Clone)]
 pub struct Exit {
     ports: Vec<u16>,
-    /// Behind NAT it is on none of the host's interfaces.
-    own: IpAddr,
+    /// The addresses of the cooperative's hosts, as they are known at that moment.
+    ours: Arc<dyn Fn() -> Vec<IpAddr> + Send + Sync>,
 }
 
 impl Exit {
-    pub fn of(config: &Config) -> Option<Self> {
+    pub fn of(config: &Config, backend: Arc<Backend>) -> Option<Self> {
         let ports = Vec::from_iter(config.web_exit_ports.iter().copied().map(NonZeroU16::get));
-        (!ports.is_empty()).then_some(Self { ports, own: config.listen.ip() })
+        let config = config.clone();
+        (!ports.is_empty()).then(|| Self { ports, ours: Arc::new(move || hosts_known_to(&config, &backend)) })
     }
 
     pub async fn connect(self, client: PublicKey, host: String, port: u16) -> Result<TcpStream, Failure> {
@@ -68,16 +72,35 @@ impl Exit {
         }
         let find = move || {
             let found = (host.as_str(), port).to_socket_addrs().into_iter().flatten();
-            Vec::from_iter(found.filter(|it| self.may_reach(it.ip())))
+            let ours = (self.ours)();
+            Vec::from_iter(found.filter(|it| may_reach(it.ip(), &ours)))
         };
         let found = timeout(LOOK_UP_TIME, look_up(client, find)).await.ok().flatten().ok_or(Failure::LookUpLate)?;
         let addresses = Some(found).filter(|found| !found.is_empty()).ok_or(Failure::NoSuchSite)?;
         connect(&addresses[..]).await.or(Err(Failure::SiteSilent))
     }
+}
 
-    fn may_reach(&self, address: IpAddr) -> bool {
-        is_global(address) && address != self.own && !is_this_host(address)
-    }
+/// An anchor's is the address that the directory sees, which behind NAT is on none of its interfaces. It may look up names.
+fn hosts_known_to(config: &Config, backend: &Backend) -> Vec<IpAddr> {
+    let services = config.services.values().flat_map(|service| service.address.to_socket_addrs()).flatten();
+    let mut hosts = Vec::from_iter(services.chain([config.listen]));
+    hosts.extend(backend.replicas.read().iter().flat_map(|replica| [replica.address, replica.registry]));
+    hosts.extend(backend.directory.replicas().iter().chain(&backend.witnesses.set().members).map(|peer| peer.address));
+    let view = backend.directory.view();
+    hosts.extend(view.anchors.entries().map(|entry| entry.address));
+    hosts.extend(view.roster.nodes().filter_map(|node| match node.role {
+        Role::Planner { address } | Role::Log { address, .. } => Some(address),
+        _ => None,
+    }));
+    hosts.iter().map(SocketAddr::ip).map(|ip| ip.to_canonical()).collect()
+}
+
+/// A host's programs may trust whatever comes from the endpoint's address.
+fn may_reach(address: IpAddr, ours: &[IpAddr]) -> bool {
+    let translated = if let IpAddr::V6(ip) = address { translations(ip) } else { Vec::new() };
+    let mut forms = translated.into_iter().filter(|ip| is_global((*ip).into())).map(IpAddr::from).chain([address]);
+    is_global(address) && forms.all(|form| !ours.contains(&form) && !is_this_host(form))
 }
 
 /// Runs `find` on a thread, in this client's turn. It keeps its places to its end, even if nobody waits for it any more.
@@ -96,9 +119,9 @@ async fn look_up<T: Send + 'static>(client: PublicKey, find: impl FnOnce() -> T 
     tokio::task::spawn_blocking(find).await.ok()
 }
 
-/// Its programs may trust whatever comes from itself. Only the host's own addresses can be bound.
 fn is_this_host(address: IpAddr) -> bool {
-    !UdpSocket::bind((address, 0)).is_err_and(|why| why.kind() == ErrorKind::AddrNotAvailable)
+    let warn = |error: &_| tracing::warn!(%error, "the web exit cannot ask the kernel which addresses are this host's");
+    route::leads_to_this_host(address).inspect_err(warn).unwrap_or(true)
 }
 
 /// No form of IPv6 that stands for an IPv4 address is: mapped, compatible, NAT64's, 6to4's or Teredo's.
@@ -113,22 +136,24 @@ fn is_global(address: IpAddr) -> bool {
             let is_special = |&([high, low], length): &([u16; 2], u32)| {
                 is_within(head, u32::from(high) << 16 | u32::from(low), length)
             };
-            is_within(head, 0x2000 << 16, 3) && !SPECIAL_V6.iter().any(is_special) && !may_translate_inward(ip)
+            is_within(head, 0x2000 << 16, 3)
+                && !SPECIAL_V6.iter().any(is_special)
+                && !translations(ip).iter().any(is_inward)
         }
     }
 }
 
 /// A network may run NAT64 under a prefix of its own, which nothing here can know. Those of 96 bits end with the IPv4 address.
 /// Shorter ones have it earlier, around a byte of zeros (RFC 6052).
-fn may_translate_inward(ip: Ipv6Addr) -> bool {
+fn translations(ip: Ipv6Addr) -> Vec<Ipv4Addr> {
     let octets = ip.octets();
     let packed = [&octets[..8], &octets[9..]].concat();
-    let is_inward = |at: usize| {
-        let inner = Ipv4Addr::new(packed[at], packed[at + 1], packed[at + 2], packed[at + 3]);
-        let is_shared = matches!(inner.octets(), [100, 64..128, ..]);
-        inner.is_private() || inner.is_loopback() || inner.is_link_local() || is_shared
-    };
-    is_inward(11) || octets[8] == 0 && (4..=8).any(|at| is_inward(at) && packed[at + 4..].iter().all(|&it| it == 0))
+    let earlier = (4..=8).filter(|at| octets[8] == 0 && packed[at + 4..].iter().all(|&it| it == 0));
+    earlier.chain([11]).map(|at| Ipv4Addr::new(packed[at], packed[at + 1], packed[at + 2], packed[at + 3])).collect()
+}
+
+fn is_inward(ip: &Ipv4Addr) -> bool {
+    ip.is_private() || ip.is_loopback() || ip.is_link_local() || matches!(ip.octets(), [100, 64..128, ..])
 }
 
 #[cfg(test)]
@@ -179,10 +204,12 @@ mod tests {
     /// Nothing is sent.
     #[test]
     fn the_bureaus_own_addresses_are_out_of_reach_too() {
-        let exit = Exit { ports: vec![80], own: [11, 0, 0, 1].into() };
-        let asked = [[11, 0, 0, 1], [10, 0, 0, 2], [11, 0, 0, 2]];
-        assert_eq!(asked.map(|it| exit.may_reach(it.into())), [false, false, true]);
-        assert!(is_this_host(Ipv4Addr::LOCALHOST.into()));
+        let ours = ["11.0.0.1", "2a00:1::1"].map(|it| it.parse().unwrap());
+        let asked =
+            "11.0.0.1 10.0.0.2 11.0.0.2 2a00:1::1 2a00:1::2 2a00:1:64::11.0.0.1 2a00:1:b00:1:: 2a00:1:64::11.0.0.2";
+        let reached = Vec::from_iter(asked.split(' ').filter(|it| may_reach(it.parse().unwrap(), &ours)));
+        assert_eq!(reached, ["11.0.0.2", "2a00:1::2", "2a00:1:64::11.0.0.2"]);
+        assert!(is_this_host(Ipv4Addr::LOCALHOST.into()) && is_this_host([127, 1, 2, 3].into()));
     }
 
     #[test]

@@ -92,7 +92,7 @@ pub fn run(
     lane: &Lane,
     config: &Config,
 ) -> io::Result<()> {
-    let (services, exit) = (&config.services, Exit::of(config));
+    let (services, exit) = (&config.services, Exit::of(config, backend.clone()));
     let anywhere = exit.is_some().then(|| ServiceList::WEB_EXIT.to_owned());
     let names = services.iter().map(|(name, it)| (name, it.protocol != Protocol::Framed));
     let list = ServiceList::new(Vec::from_iter(names.chain(anywhere.iter().map(|name| (name, true)))).into_iter());
