@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use alibi_base::{BadInput, Home, Peer, PublicKey, files};
@@ -18,8 +18,8 @@ use alibi_records::receipts::Day;
 use alibi_records::roster::{Member, Role, Roster, names_key};
 use alibi_records::snapshot::CircuitKey;
 use anyhow::{Context, bail, ensure};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::session::{Change, UNREAD, find};
 use crate::status::landmarks::circuit_keys;
@@ -105,14 +105,23 @@ impl Folder {
             return Ok(());
         }
         // Nothing keeps a revoked anchor's name, and its successor or forerunner often has the same.
-        let revoked = |home: Home| {
-            let landmark = home.config().map(|config: alibi_relay::Config| config.listen);
-            let address =
-                landmark.or_else(|_| home.config().map(|config: alibi_endpoint::Config| config.listen)).ok()?;
-            let old = home.identity().ok()?.public();
-            roster.get(&old).is_none().then(|| format!("{old} for the one that was at {address}"))
-        };
-        let others = Vec::from_iter(self.retired()?.into_iter().filter_map(revoked));
+        let (mut homes, mut revoked) = (self.hosts().with_keys()?, self.orders()?.gone);
+        for home in self.retired()? {
+            if let Some(old) = home.path().file_name().and_then(|name| name.to_str()?.parse().ok()) {
+                revoked.insert(old);
+                homes.push((old, home));
+            }
+        }
+        let mut others = Vec::new();
+        for old in revoked.iter().filter(|old| roster.get(old).is_none()) {
+            // Only its home can show that a node was no anchor.
+            let settings = homes.iter().find(|(its, _)| its == old).map(|(_, home)| home.config_path());
+            match settings.map(|path| anchors_address(&path)).transpose()? {
+                Some(Some(address)) => others.push(format!("{old} for the one that was at {address}")),
+                Some(None) => {}
+                None => others.push(format!("{old} for a node of which this folder has no home")),
+            }
+        }
         ensure!(
             others.is_empty(),
             BadInput(format!(
@@ -122,6 +131,17 @@ impl Folder {
         );
         Ok(())
     }
+}
+
+/// Where the node with these settings listens, if it is an anchor.
+fn anchors_address(settings: &Path) -> anyhow::Result<Option<SocketAddr>> {
+    #[derive(Deserialize)]
+    struct Settings {
+        listen: Option<SocketAddr>,
+        position: Option<Point>,
+    }
+    let settings: Option<Settings> = settings.try_exists()?.then(|| files::read_toml(settings)).transpose()?;
+    Ok(settings.and_then(|it| it.position.and(it.listen)))
 }
 
 impl Session {

@@ -75,3 +75,18 @@ fn a_revoked_anchor_is_disowned_only_by_its_true_key() {
     network.run(&["admin", "disown", &mistyped.to_string(), "--from", "2020-01-01"]).fails(2, "knows of no node");
     network.run(&["admin", "disown", &key.to_string(), "--from", "2020-01-01"]).ok();
 }
+
+#[test]
+fn no_copy_of_the_folder_disowns_by_name_once_an_anchor_is_revoked() {
+    let network = crate::common::Network::start();
+    let key = alibi_base::Home::new(network.home_of("relay-7300")).identity().unwrap().public();
+    network.run(&["admin", "revoke", "tower"]).ok();
+    let (retired, home) = (network.path(&format!("alibi-network/retired/{key}")), network.home_of("relay-7300"));
+    let is_refused = || network.run(&["admin", "disown", "paris", "--from", "2020-01-01"]).fails(2, &key.to_string());
+    is_refused();
+    // As in a copy that has only heard of the revocation, and in one that never had that home.
+    std::fs::rename(retired, &home).unwrap();
+    is_refused();
+    std::fs::remove_dir_all(&home).unwrap();
+    is_refused();
+}
