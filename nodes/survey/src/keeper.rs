@@ -57,7 +57,7 @@ impl Keeper {
         runtime: Handle,
     ) -> io::Result<Self> {
         // The stamp comes first, so that any suspend which the boot lacks shows in it.
-        let (started, boot) = (clock::now(), crate::host::boot()?);
+        let (started, boot) = (clock::now(), crate::host::boot(home)?);
         let has_run = home.data().join(FIRST_BOOT).exists();
         let watch = Watch::start((key, boot), (home, has_run), directory.clone(), runtime.clone())?;
         let is_first_boot = is_first_boot(home, boot)

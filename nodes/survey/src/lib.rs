@@ -7,6 +7,7 @@
 //! Each anchor also has a [`Timer`], whose times prove discs for those that have rebooted, and show a wrong survey.
 
 mod driver;
+mod hardware;
 mod host;
 mod keeper;
 mod note;
