@@ -23,7 +23,7 @@ These were settled by argument and in the model.
 
 | Option | Why not |
 |---|---|
-| Patch each route | In the old rules the search finds the five, and as many more that mix them. |
+| Patch each route | In the old rules the search finds the five, and many mixtures of them. |
 | Ties in the directory's replicated state | A new command and a new save, so no rolling upgrade. A tie is worthless once its clock has rebooted, so replication would add nothing. |
 | Ties on the anchor's disk alone | Safe, but a lost `data` would end a sound survey. |
 | Ties at each replica alone, on its disk | A second file format, and the replica cannot bracket a reading without a second round trip. |

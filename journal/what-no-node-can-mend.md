@@ -12,11 +12,18 @@ Taking the time from the next clock out moves the trust there. Asking that every
 Under `echo` the first anchor has no clock outside it at all.
 
 What could be mended is who counts as steady: [only the machine that the operator named](bugs/replaced-host-inherits-steady.md).
+A pause of over 5 s that the clock does not make up [now ends the survey](a-vouched-stretch.md) within about a second. That check cannot be tightened to the milliseconds that hide a detour, since a reading is only as exact as its round trip.
+
+Asking for a further word wherever a hypervisor shows was weighed, and not built. For a reporter, `steady` already is that word. For an anchor, the second word would be as true or false as the first, and a guest cannot see whether its host migrates it.
+Refusing every visible hypervisor would shut out every virtual machine, also those that are never paused.
 
 ## An anchor is surveyed at a slightly wrong place, or is moved while it runs
 
 Times bound distances only from above, and real routes are longer than straight fibre. Move an anchor by less than that excess, and give its routes the same lengths as before. No packet arrives at another time.
 Listing only proved discs needs a survey at the root of each, of which the same holds. The operator's own doubt has a place in the proof: `radius_m`.
+
+Stopping an anchor whose times fit another place far better was weighed again, for a mistyped place. A sound anchor whose provider sends all its traffic by way of that other place has the same times, and anyone on its uplink can give it such times.
+[0.6.0 had such a detector](moved-anchors.md): it passed moves of hundreds of kilometres, and delisted a bureau whose uplink gained 4 ms. As a mere warning it would stop no proof.
 
 ## A client's hypervisor hides itself, or her memory is resumed twice
 

@@ -83,7 +83,7 @@ fn a_landmark_comes_back_from_a_suspend_with_a_new_circuit_key() {
 
 #[test]
 fn a_sleep_that_none_of_an_anchors_clocks_counted_ends_its_survey_for_good() {
-    let (mut network, _) = start();
+    let (mut network, switch) = start();
     let (library, source) =
         (network.path("lose_time.so"), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/outages/lose_time.c"));
     assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success());
@@ -117,6 +117,14 @@ fn a_sleep_that_none_of_an_anchors_clocks_counted_ends_its_survey_for_good() {
     }
     network.run(&["admin", "resurvey", "tower"]).ok();
     network.await_proved(0);
+
+    // So does one through which its process lives on, while a stepped date ends none.
+    switch.step_date(LANDMARK, 1000);
+    switch.stop_clocks(ENDPOINT, 8_000);
+    network.await_log("endpoint-7400", "clocks stood still");
+    network.await_log("endpoint-7400", "was suspended");
+    network.await_status("has a proved disc");
+    network.await_proved(1);
 }
 
 #[test]

@@ -127,6 +127,11 @@ impl Switch {
         self.tell(Frame::clock(SocketAddrV4::new(*self.address.ip(), node), days * 86_400_000, 0, 0));
     }
 
+    /// Stops a running node's clocks for a while, and leaves no other trace.
+    pub fn stop_clocks(&self, node: u16, ms: u16) {
+        self.tell(Frame::clock(SocketAddrV4::new(*self.address.ip(), node), 0, 0, ms));
+    }
+
     /// Shows a running node that its machine has slept for a second.
     pub fn suspend(&self, node: u16) {
         self.tell(Frame::suspend(SocketAddrV4::new(*self.address.ip(), node), 1_000_000_000));
