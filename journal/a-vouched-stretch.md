@@ -61,6 +61,9 @@ a restart of every replica or of the whole network, and a reboot or replacement 
 - An anchor's program is away for so long that the clocks drift a minute apart.
 - An upgrade from 0.8, which kept no readings, unless the whole directory is on the anchor's machine. From 0.9.0, one in which every replica restarted since the anchor's last ticket, and too few other anchors are upgraded with it.
 
+On real processes, with a boot for each host, a network of 0.9.0 kept every survey through a rolling upgrade, and through one with a full stop. Both then kept them while every replica passed for rebooted.
+`peak` at scale 0.004 proved and saved 1,660 of 5,333 round trips, and 0.9.0 proved 1,654. Each of these is one run, on a busy machine.
+
 An anchor that reaches only a minority of the replicas stops after 30 s, and goes on when they are back. One whose file of conflicts is damaged does not start.
 
 ## What is left
