@@ -97,7 +97,7 @@ def give_orders(network: Network, hosts: list[str], record: Path, stop: threadin
         append(file, order)
         ran = network.run(*order["words"])
         order["said"] = (ran.stdout + ran.stderr)[-400:]
-        # An earlier try may have released it. At a first try, the hold was lost.
+        # A repeated release succeeds, so the hold was lost.
         order["found_no_hold"] = "there is no hold called" in ran.stderr
         if ran.returncode == 0 or order["found_no_hold"]:
             order["ended"] = time.time()
@@ -164,7 +164,7 @@ class Ledger:
         for count, order in enumerate(self.orders):
             is_right = order["her_witnesses"] == sorted(witnesses_after(self.orders[:count], hosts))
             findings.require(is_right, "her folder has each change of witnesses that she was told of", order)
-            is_lost = order.get("found_no_hold", False) and order["tries"] == 1
+            is_lost = order.get("found_no_hold", False)
             findings.require(not is_lost, "a hold that she was told of is there to be released", order)
             findings.counts[f"orders: {order['deed']}"] += "ended" in order
             findings.counts[f"orders that she had to give again: {order['deed']}"] += order["tries"] > 1

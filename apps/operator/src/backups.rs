@@ -36,6 +36,15 @@ const ALWAYS_SEALED: &str = "always-sealed";
 const LOCK: &str = "lock";
 const CLOCK_TIME: Duration = Duration::from_secs(3);
 
+/// The operator's word that a source is hers, although no present key shows that.
+#[derive(Clone, Copy, Default)]
+pub struct Trust {
+    /// It passes for a backup from before a change of keys, and she has made one since.
+    pub retired: bool,
+    /// It is a backup of a release before 0.9, or a disk of one before 0.10 without its home.
+    pub unsigned: bool,
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Contents {
@@ -71,7 +80,11 @@ pub(crate) fn contents_of(folder: &Path, network: &Network) -> Result<Option<Con
 /// Keeps backups out of a folder while the result lives. It writes nothing there.
 pub(crate) fn hold_still(folder: &Path) -> Result<Option<File>, BadInput> {
     let busy = |why| files::blame(folder, format!("a backup may be writing to it: {why}"));
-    File::open(folder.join(LOCK)).ok().map(|lock| lock.try_lock_shared().map(|()| lock).map_err(busy)).transpose()
+    match File::open(folder.join(LOCK)) {
+        Ok(lock) => lock.try_lock_shared().map(|()| Some(lock)).map_err(busy),
+        Err(why) if why.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(why) => Err(files::blame(&folder.join(LOCK), why)),
+    }
 }
 
 impl Folder {
@@ -101,36 +114,37 @@ impl Folder {
     }
 
     /// Whether this folder has sealed a backup anywhere with one of these keys.
-    fn has_sealed_with(&self, keys: &[PublicKey]) -> bool {
-        let mut marks = self.home().path().join(MARKS).read_dir().into_iter().flatten().flatten();
-        marks.any(|mark| keys.iter().any(|key| mark.file_name().to_string_lossy().ends_with(&format!("-{key:.16}"))))
+    fn has_sealed_with(&self, keys: &[PublicKey]) -> io::Result<bool> {
+        let marks = files::starting_with(&self.home().path().join(MARKS), "")?;
+        Ok(marks.iter().any(|mark| keys.iter().any(|key| mark.to_string_lossy().ends_with(&format!("-{key:.16}")))))
     }
 
-    /// Refuses a source that has been made to look like what no present key vouches for: a replica's folder, or a backup of
-    /// an earlier release or of a retired key. Returns what to tell the operator of one of an earlier release.
-    pub(crate) fn check_seal(&self, source: &Path, trust_retired: bool) -> anyhow::Result<Option<String>> {
+    /// Whether it has done so at that place.
+    fn has_sealed_at(&self, place: &Path, keys: impl IntoIterator<Item = PublicKey>) -> io::Result<bool> {
+        keys.into_iter().try_fold(false, |has, key| Ok(has || self.mark_of_backup(place, &key)?.try_exists()?))
+    }
+
+    /// Refuses a source that no present key vouches for, unless she trusts it. Returns what to tell her of such a one.
+    pub(crate) fn check_seal(&self, source: &Path, trust: Trust) -> anyhow::Result<Option<String>> {
+        source.metadata().map_err(|why| files::blame(source, format!("holds no sound backup or replica: {why}")))?;
         let (contents, keys) = (contents_of(source, &self.network)?, self.backup_keys()?);
         let signer = contents.as_ref().and_then(|it| it.signature.and(Some(it.operator)));
         let listed = &self.network.operator_keys;
         let since = &listed[listed.iter().position(|key| Some(*key) == signer).unwrap_or(0)..];
-        let mut later = since.iter().filter(|key| Some(**key) != signer);
+        let later = since.iter().copied().filter(|key| Some(*key) != signer);
         let why =
             "you made a sealed backup here, and this is not that one. If you put it here yourself, move it elsewhere";
-        ensure!(
-            !later.any(|key| self.mark_of_backup(source, key).is_ok_and(|mark| mark.exists())),
-            files::blame(source, why)
-        );
+        ensure!(!self.has_sealed_at(source, later)?, files::blame(source, why));
         if contents.is_some() {
-            let was_never_unsigned = self.home().path().join(MARKS).join(ALWAYS_SEALED).exists();
+            let was_never_unsigned = self.home().path().join(MARKS).join(ALWAYS_SEALED).try_exists()?;
             let why = "it has no signature, and every backup of this network was given one";
             ensure!(signer.is_some() || !was_never_unsigned, files::blame(&source.join(CONTENTS), why));
             // Her backups since a change of keys are elsewhere, and nothing else shows that she meant this one.
-            let is_where_she_made_it =
-                signer.is_some_and(|key| self.mark_of_backup(source, &key).is_ok_and(|mark| mark.exists()));
+            let is_where_she_made_it = self.has_sealed_at(source, signer)?;
             let why = "it passes for a backup from before a change of keys, which any older copy of your folder could have \
                        forged, and you have made a later one. If you are sure that it is yours, add --trust-retired";
-            let is_superseded = !is_where_she_made_it && self.has_sealed_with(since.get(1..).unwrap_or_default());
-            ensure!(trust_retired || !is_superseded, files::blame(source, why));
+            let is_superseded = !is_where_she_made_it && self.has_sealed_with(since.get(1..).unwrap_or_default())?;
+            ensure!(trust.retired || !is_superseded, files::blame(source, why));
         }
         if let Some(contents @ Contents { signature: Some(signature), operator, .. }) = &contents {
             ensure!(
@@ -148,14 +162,22 @@ impl Folder {
             }
             return Ok(None);
         }
-        Ok(contents
-            .map(|_| "An earlier release made this backup, so nothing shows that it was not changed since.".into()))
+        if contents.is_none() && self.is_a_replicas(source)? {
+            return Ok(None);
+        }
+        let why = "it is not signed, so anyone could have forged it. If you are sure that it is yours, from an earlier \
+                   release, add --trust-unsigned";
+        ensure!(trust.unsigned, files::blame(source, why));
+        Ok(Some("This copy is not signed, so nothing shows that it was not changed.".into()))
     }
 }
 
 impl Session {
     /// Copies every group into a folder, fetching only what an earlier backup there lacks.
     pub async fn backup(&self, out: &Path) -> anyhow::Result<Vec<Group>> {
+        let marks = self.folder.home().path().join(MARKS);
+        make_private_folder(&marks)?;
+        files::check_backup_place(out, &marks)?;
         fs::DirBuilder::new().recursive(true).mode(0o700).create(out).map_err(|why| files::blame(out, why))?;
         let _turn = files::take_turn(&out.join(LOCK))?;
         let (registers, roster) = (self.registers().await?, self.view().await?.roster);
@@ -202,7 +224,6 @@ impl Session {
             Contents { format: FORMAT, operator: operator.public(), date, signature: None, groups: groups.clone() };
         contents.signature = Some(operator.sign(SIGNED, &contents.text()));
         files::write_toml(&out.join(CONTENTS), &contents)?;
-        make_private_folder(files::folder_of(&mark))?;
         files::write_durably(&mark, out.canonicalize()?.as_os_str().as_encoded_bytes())?;
         incomplete.map(|()| groups)
     }

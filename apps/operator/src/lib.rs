@@ -34,6 +34,7 @@ mod surveys;
 mod unfinished;
 mod witnesses;
 
+pub use backups::Trust;
 pub use custody::Shortfalls;
 pub use folder::Folder;
 pub use keys::Changed;
@@ -43,7 +44,7 @@ pub use nodes::init;
 pub use orders::reads_as_orders;
 pub use people::Revoked;
 pub use restoring::Restore;
-pub use retention::Retention;
+pub use retention::{Pruning, Retention};
 pub use session::Session;
 pub use status::Status;
 pub use surveys::{Resurvey, Surveyed};

@@ -9,7 +9,9 @@ use std::time::{Duration, SystemTime};
 
 use alibi_base::{BadInput, PublicKey};
 use alibi_directory::retention::{Body, Entry, Ledger, Prune, Reach};
-use alibi_log::calls::{Followed, GetLegacy, GiveCut, HeldSessions, IdleHolds, Refusal, Reply, Retain, Retained};
+use alibi_log::calls::{
+    Followed, GetLegacy, GiveCut, HeldSessions, IdleHolds, Outlasting, Refusal, Reply, Retain, Retained,
+};
 use alibi_log::released::Hold;
 use alibi_log::{Filter, Pruned, with_eve};
 use alibi_records::receipts::{Day, SessionId};
@@ -34,6 +36,14 @@ const UNSURE: &str = "the directory did not confirm the order, but may have carr
 pub struct Retention<'a> {
     pub(crate) session: &'a Session,
     pub(crate) shards: Vec<Group>,
+}
+
+/// What to tell the operator of a prune that was carried out.
+#[derive(Debug)]
+pub struct Pruning {
+    pub notes: Vec<String>,
+    /// Each place where receipts stay that she meant to delete.
+    pub left: Vec<String>,
 }
 
 impl Session {
@@ -181,14 +191,18 @@ impl Retention<'_> {
         Ok(keys)
     }
 
-    /// It ends each hold of that name that stands as it begins.
-    pub async fn release(&self, name: &str) -> anyhow::Result<()> {
+    /// It ends each hold of that name that stands as it begins. Returns false if all had ended before.
+    pub async fn release(&self, name: &str) -> anyhow::Result<bool> {
         loop {
             let (_, ledger) = self.look().await?;
             let holds = Vec::from_iter(ledger.holds().filter(|(_, other, _)| *other == name).map(|(id, ..)| id));
-            let &hold = holds.first().ok_or_else(|| BadInput(format!("there is no hold called {name:?}")))?;
+            let Some(&hold) = holds.first() else {
+                let is_it = |it: &Arc<Entry>| matches!(&it.body, Body::Hold { name: other, .. } if other == name);
+                ensure!(ledger.entries().any(is_it), BadInput(format!("there is no hold called {name:?}")));
+                return Ok(false);
+            };
             if self.enter(Body::Release { hold }, &ledger).await? && holds.len() == 1 {
-                return Ok(());
+                return Ok(true);
             }
         }
     }
@@ -196,20 +210,20 @@ impl Retention<'_> {
     /// Prunes every receipt from before that day which no hold keeps. With `keep_days`, it must also be that much
     /// older than today by the clocks of most of each shard's replicas.
     ///
-    /// `deleted` hears of each segment that is gone. Returns what else to tell the operator.
+    /// `deleted` hears of each segment that is gone.
     pub async fn prune(
         &self,
         before: Day,
         keep_days: Option<u16>,
         mut deleted: impl FnMut(&Pruned),
-    ) -> anyhow::Result<Vec<String>> {
+    ) -> anyhow::Result<Pruning> {
         let (earlier, mut ledger) = self.look().await?;
         let dates = earlier.iter().map(|state| state.today.clone()).collect::<Result<BTreeSet<_>, _>>()?;
         let (&first, &date) = dates.first().zip(dates.last()).context("the directory lists no log")?;
         let before = keep_days.map_or(before, |days| before.min(Day(first.0.saturating_sub(days))));
         let (cuts, by) =
             (self.call_all(&GiveCut { before, date }).await?, self.session.folder.home().identity()?.public());
-        let reach = Reach::Before { day: before, cuts: BTreeMap::from_iter((0..).zip(cuts)) };
+        let reach = Reach::Before { day: before, cuts: BTreeMap::from_iter((0..).zip(cuts.clone())) };
         let mut notes = loop {
             let closed = "the directory may have lost a hold, and takes no prune until you have repeated any that `alibi \
                           retention show` lacks, and run `alibi admin confirm-members`";
@@ -239,7 +253,20 @@ impl Retention<'_> {
             state.deleted.iter().filter(|it| !had.contains(&it.leaves.start)).for_each(&mut deleted);
         }
         self.session.delete_spent_copies(Folder::lock).await?;
-        self.salvage_old_data(|note| notes.push(note)).await.map(|()| notes)
+        let mut left = self.salvage_old_data(|note| notes.push(note)).await?;
+        left.extend(self.clear_set_aside().await?);
+        for (shard, cut) in cuts.iter().enumerate() {
+            let days = self.call(shard, &Outlasting { before, date, cut: cut.time }).await;
+            let days = days.context("the prune is done, but what it has left is not known")?;
+            if let Some(((first, _), (last, _))) = days.first().zip(days.last()) {
+                let later = days.iter().map(|(_, later)| *later).fold(before, Day::max);
+                left.push(format!(
+                    "shard {shard} keeps receipts dated {first} to {last}. It had already filed some under {later}, so its \
+                     date was once wrong, and they may be that new. They go with the first prune that takes {later}"
+                ));
+            }
+        }
+        Ok(Pruning { notes, left })
     }
 
     /// What the holds keep of the days before that one, and the names of those that had to lose their dates.

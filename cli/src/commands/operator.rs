@@ -196,17 +196,15 @@ pub enum Action {
         /// Have a shard serve without first taking back what its archive has; audits then fail for those days
         #[arg(long)]
         without_archive: bool,
-        /// Take a backup from before a change of keys, although you have made a later one
-        #[arg(long)]
-        trust_retired: bool,
+        #[command(flatten)]
+        trust: Trusted,
     },
     /// Give the running log the receipts that it lacks, from a backup or an old disk
     Salvage {
         /// A folder that `backup` wrote, or that of a stopped log replica
         source: PathBuf,
-        /// Take a backup from before a change of keys, although you have made a later one
-        #[arg(long)]
-        trust_retired: bool,
+        #[command(flatten)]
+        trust: Trusted,
     },
     /// Replace your own key, and put new keys in use for signing snapshots and checkpoints
     ChangeKeys {
@@ -214,6 +212,22 @@ pub enum Action {
         #[arg(long)]
         only_spares: bool,
     },
+}
+
+#[derive(Clone, clap::Args)]
+pub struct Trusted {
+    /// Take a backup from before a change of keys, although you have made a later one
+    #[arg(long)]
+    trust_retired: bool,
+    /// Take a backup or disk that an earlier release left unsigned, although anyone could have forged it
+    #[arg(long)]
+    trust_unsigned: bool,
+}
+
+impl From<Trusted> for alibi_operator::Trust {
+    fn from(Trusted { trust_retired, trust_unsigned }: Trusted) -> Self {
+        Self { retired: trust_retired, unsigned: trust_unsigned }
+    }
 }
 
 #[derive(Clone, clap::Args)]
@@ -432,14 +446,14 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
         Action::Backup { out } => {
             session(folder)?.backup(&out).await?.iter().for_each(|group| println!("Backed up {group}"))
         }
-        Action::Restore { source, group, replace, give_up_lost_orders, without_archive, trust_retired } => {
+        Action::Restore { source, group, replace, give_up_lost_orders, without_archive, trust } => {
             let asked = Restore {
                 source,
                 groups: group,
                 replace,
                 give_up_orders: give_up_lost_orders,
                 without_archive,
-                trust_retired,
+                trust: trust.into(),
             };
             let homes = session(folder)?.restore(&asked, |note| println!("{note}")).await?;
             println!(
@@ -447,8 +461,8 @@ async fn administer(folder: Folder, action: Action) -> anyhow::Result<()> {
             );
             to_start(&homes);
         }
-        Action::Salvage { source, trust_retired } => {
-            session(folder)?.retention().await?.salvage(&source, trust_retired, |note| println!("{note}")).await?
+        Action::Salvage { source, trust } => {
+            session(folder)?.retention().await?.salvage(&source, trust.into(), |note| println!("{note}")).await?
         }
         Action::ChangeKeys { only_spares } => folder.change_keys(only_spares, tell_of_keys).await?,
     }

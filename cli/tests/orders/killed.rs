@@ -150,7 +150,7 @@ fn orders_about_people_and_holds() {
     network.at_each_write(|write| {
         let held = network.survives(write, "retention hold case --story a --unseen", None);
         assert!(network.say("retention show").ok().contains("case"));
-        let released = network.survives(write, "retention release case", Some("no hold called"));
+        let released = network.survives(write, "retention release case", None);
         assert!(!network.say("retention prune --keep-days 9").ok().contains("case"));
         held || released
     });

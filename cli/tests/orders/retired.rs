@@ -240,22 +240,21 @@ fn a_backup_that_was_moved_is_refused_if_its_signature_is_gone() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_so_is_one_of_a_network_that_release_0_8_ran() {
+fn so_is_one_of_a_network_that_release_0_8_ran() {
     let network = Network::start();
     fs::remove_file(network.path(FOLDER).join("backups/always-sealed")).unwrap();
-    let ran = restore_a_moved_backup_without_its_signature(network);
-    assert!(ran.code != Some(0), "a known issue");
+    restore_a_moved_backup_without_its_signature(network).fails(2, "--trust-unsigned");
 }
 
 /// It takes no secret to make one.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_folder_that_no_replica_ever_had_is_not_restored() {
+fn a_folder_that_no_replica_ever_had_is_not_restored() {
     let mut network = Network::start();
     let members = alibi_replica::examine(&network.home_of("log-7100").join("data")).unwrap().members;
     alibi_replica::create(&network.path("forged"), &members).unwrap();
-    assert!(network.restore_log("forged").code != Some(0), "a known issue");
+    network.say("admin salvage forged").fails(2, "--trust-unsigned");
+    network.restore_log("forged").fails(2, "--trust-unsigned");
+    assert!(network.say("admin restore forged --group log-0 --trust-unsigned").ok().contains("is not signed"));
 }
 
 #[test]

@@ -20,7 +20,7 @@ impl Network {
         self.start_listed(&told);
     }
 
-    fn list_stores(&self, stores: [&str; 2]) -> String {
+    pub(crate) fn list_stores(&self, stores: [&str; 2]) -> String {
         stores.iter().for_each(|store| fs::create_dir_all(self.path(store)).unwrap());
         let settings =
             format!("folders = {:?}\ndisk_gb = 1e-8\ncheck_days = 1e-5", stores.map(|store| self.path(store)));
@@ -66,7 +66,8 @@ impl Network {
     pub(crate) async fn prune_everything(&self) -> Vec<u64> {
         let session = Session::open(Folder::open(&self.path("alibi-network")).unwrap()).unwrap();
         let (tomorrow, mut taken) = (Day(Day::of(SystemTime::now()).0 + 1), Vec::new());
-        session.retention().await.unwrap().prune(tomorrow, None, |gone| taken.push(gone.leaves.start)).await.unwrap();
+        let log = session.retention().await.unwrap();
+        assert_eq!(log.prune(tomorrow, None, |gone| taken.push(gone.leaves.start)).await.unwrap().left, [""; 0]);
         taken
     }
 
@@ -220,7 +221,8 @@ fn a_restore_takes_back_a_held_story_that_lies_between_pruned_segments() {
     network.await_status("archive: ");
     let (audit, found) = network.audit("sued");
     assert!(held > 0 && found == held, "{found} of {held}");
-    audit.fails(1, crate::losing::LOST);
+    audit.ok();
+    assert_eq!(["before", "after"].map(|story| network.audit(story).1), [0, 0]);
     network.run(&["admin", "backup", "backup"]).ok();
 }
 

@@ -146,6 +146,8 @@ fn a_restore_follows_those_that_the_witnesses_the_copy_and_the_folder_have_all_f
     let told = network.run(&["admin", "found-witnesses"]).ok();
     network.start_listed(&told);
     fs::write(network.path("alibi-network/last-epoch"), "damaged").unwrap();
+    network.run(&["admin", "restore", "backup", "--group", "log-0"]).fails(2, "last-epoch");
+    fs::remove_file(network.path("alibi-network/last-epoch")).unwrap();
     assert!(restore(&mut network) > earlier[1]);
     network.await_status("receipts");
 }

@@ -16,12 +16,15 @@ mod hearing;
 mod known_issues;
 mod losing;
 mod misplaced;
+mod older_folders;
 mod pruning;
 mod replaced;
 mod restarting;
+mod salvaging;
 mod strays;
 #[path = "../outages/switch.rs"]
 mod switch;
+mod telling;
 mod twice;
 mod unheard;
 mod witnessed;

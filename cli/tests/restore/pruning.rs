@@ -129,7 +129,7 @@ fn data_that_a_restore_set_aside_stays_if_it_is_damaged_and_status_names_it() {
     let (network, aside) = with_data_set_aside();
     fs::write(aside[0].join("manifest"), "rotten").unwrap();
     let named = format!("{} cannot be read", aside[0].strip_prefix(network.path("")).unwrap().display());
-    assert!(network.run(&["retention", "prune", "--keep-days", "1"]).ok().contains(&named));
+    network.run(&["retention", "prune", "--keep-days", "1"]).fails(1, &named);
     assert_eq!(Vec::from_iter(aside.iter().map(|data| data.exists())), [true, false, false]);
     network.await_status(&named);
 }

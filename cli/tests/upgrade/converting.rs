@@ -63,7 +63,7 @@ impl Network {
 
     fn restore_from(&mut self, backup: &str) {
         self.stop_log();
-        let told = self.say(&format!("admin restore {backup} --group log-0"));
+        let told = self.say(&format!("admin restore {backup} --group log-0 --trust-unsigned"));
         self.start_listed(&told);
     }
 }
@@ -163,7 +163,9 @@ fn what_release_0_8_had_pruned_stays_away_and_what_it_had_held_comes_back() {
     network.await_stories(&[&READABLE, &LOST[..1]]);
     network.say("retention prune --before 2000-01-01");
     assert!(!network.home_of("log-7100").join("data.old-1").exists());
-    ["first", "second", "third"].iter().for_each(|backup| _ = network.say(&format!("admin salvage {backup}")));
+    ["first", "second", "third"]
+        .iter()
+        .for_each(|backup| _ = network.say(&format!("admin salvage {backup} --trust-unsigned")));
     network.await_stories(&[&READABLE, &LOST]);
     network.say("admin backup third");
 

@@ -81,7 +81,7 @@ fn a_gap_that_a_restore_by_either_release_leaves_stands_until_the_roll_has_its_s
         let mut network = released_network(is_by_the_release);
         network.start_node(WITNESS);
         if !is_by_the_release {
-            network.run(&["admin", "restore", "backup", "--group", "directory"]).ok();
+            network.run(&["admin", "restore", "backup", "--group", "directory", "--trust-unsigned"]).ok();
         }
         start_groups(&mut network, &["directory"]);
         start_inbox(&mut network);
@@ -100,7 +100,7 @@ fn the_releases_backup_takes_no_mark_back_once_the_witnesses_have_them() {
     start_inbox(&mut network);
     lost(&network).ok();
     network.names().iter().filter(|name| name.starts_with("directory")).for_each(|name| network.kill(name));
-    let told = network.run(&["admin", "restore", "backup", "--group", "directory"]).ok();
+    let told = network.run(&["admin", "restore", "backup", "--group", "directory", "--trust-unsigned"]).ok();
     network.start_listed(&told);
     assert!(lose_the_site(&mut network) >= MESSAGES);
 }

@@ -340,6 +340,10 @@ fn the_backup_restores(network: &mut Network) {
         network.run(&restore).fails(2, "--trust-retired");
         restore.push("--trust-retired");
     }
+    if !fs::read_to_string(network.path("backup/backup.toml")).unwrap().contains("signature") {
+        network.run(&restore).fails(2, "--trust-unsigned");
+        restore.push("--trust-unsigned");
+    }
     network.run(&restore).ok();
     replicas.iter().for_each(|name| network.start_node(name));
     eventually("the surveys", || {

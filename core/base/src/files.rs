@@ -2,14 +2,14 @@
 
 use std::fs::{File, TryLockError};
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 
-use crate::{BadInput, system};
+use crate::{BadInput, Hash, checksummed, system};
 
 /// What systems put on a disk by themselves, as when it is formatted or first plugged in.
 const A_DISKS_OWN: [&str; 11] = [
@@ -93,6 +93,56 @@ fn draft_for(path: &Path, bytes: &[u8]) -> io::Result<NamedTempFile> {
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
     Ok(file)
+}
+
+/// All in a folder whose names start so, in order. A folder that is absent has none.
+pub fn starting_with(folder: &Path, start: &str) -> io::Result<Vec<PathBuf>> {
+    let mut found = match folder.read_dir().and_then(|entries| entries.collect::<io::Result<Vec<_>>>()) {
+        Err(why) if why.kind() == io::ErrorKind::NotFound => Vec::new(),
+        entries => entries.map_err(|why| io::Error::new(why.kind(), blame(folder, why).0))?,
+    };
+    found.retain(|entry| entry.file_name().as_encoded_bytes().starts_with(start.as_bytes()));
+    found.sort_by_key(|entry| entry.file_name());
+    Ok(found.iter().map(|entry| entry.path()).collect())
+}
+
+/// The top of the file system that a path lies on, or would.
+pub fn mount_of(path: &Path) -> io::Result<PathBuf> {
+    let is_absent = |found: &io::Result<_>| found.as_ref().is_err_and(|why| why.kind() == io::ErrorKind::NotFound);
+    let nearest = path.ancestors().map(Path::canonicalize).find(|found| !is_absent(found));
+    let mut top = nearest.ok_or(io::ErrorKind::NotFound)??;
+    let drive = system::drive_of(&top)?;
+    while let Some(above) = top.parent()
+        && system::drive_of(above)? == drive
+    {
+        top.pop();
+    }
+    Ok(top)
+}
+
+/// Refuses a place where a backup would lie on another disk than was meant: an address, or a path whose disk is away.
+///
+/// A file in the folder `notes` remembers where that disk was mounted.
+pub fn check_backup_place(path: &Path, notes: &Path) -> Result<(), BadInput> {
+    const FORMAT: u32 = 1;
+    if path.to_string_lossy().contains("://") {
+        return Err(blame(path, "a backup goes into a folder, and this is an address"));
+    }
+    let (above, place) = (folder_of(path), std::path::absolute(path).map_err(|why| blame(path, why))?);
+    if !above.try_exists().map_err(|why| blame(above, why))? {
+        return Err(blame(above, "there is no such folder: mount its disk, or make it"));
+    }
+    let (place, now) = (PathBuf::from_iter(place.components()), mount_of(&place).map_err(|why| blame(path, why))?);
+    let note = notes.join(format!("backup-disk-{:.16}", Hash::of_parts(&[place.as_os_str().as_encoded_bytes()])));
+    let (known, now) = (checksummed::read::<String>(FORMAT, &note)?, now.display().to_string());
+    match known {
+        Some(known) if known == now => Ok(()),
+        Some(known) if Path::new(&known).starts_with(&now) && contents_of(path).next().is_none() => {
+            Err(blame(path, format!("no disk is mounted at {known} any more: mount one, or back up to another path")))
+        }
+        // A full disk must not stop its own backup.
+        _ => write_durably(&note, &checksummed::encode(FORMAT, &now)).or(Ok(())),
+    }
 }
 
 pub fn folder_of(path: &Path) -> &Path {

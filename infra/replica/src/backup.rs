@@ -1,12 +1,12 @@
 //! Founding a group: from nothing, or from a backup.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use alibi_base::{Peer, codec};
+use alibi_base::{Peer, PublicKey, codec};
 use openraft::{EntryPayload, LogIdOptionExt, Membership};
 use serde::Serialize;
 
@@ -75,6 +75,8 @@ pub async fn restore(
 #[derive(Debug, Clone)]
 pub struct Examined {
     pub members: Vec<Peer>,
+    /// The replicas that had left the group.
+    pub departed: BTreeSet<PublicKey>,
     pub epoch: Epoch,
     pub term: u64,
     pub entries: u64,
@@ -93,6 +95,7 @@ pub fn examine(source: &Path) -> io::Result<Examined> {
     let Source { disk, save, tail, .. } = Source::unopened(source)?;
     Ok(Examined {
         members: raft::nodes(&save.members).collect(),
+        departed: save.departed.clone(),
         epoch: save.epoch,
         term: tail.term(),
         entries: tail.last().next_index(),

@@ -78,7 +78,7 @@ impl Member {
     /// Reads the folder. From here on the replica can answer the others' questions.
     pub async fn load(node: &Node, options: Options, tuning: Tuning, opener: Opener) -> io::Result<Self> {
         let Options { data, mut members, operator, group, witnesses, signer } = options;
-        let own = node.peer().key;
+        let (own, vouching) = (node.peer().key, signer.clone());
         let (disk, saved, wal, members) = blocking(move || {
             let disk = Arc::new(Disk::open(&data)?);
             disk.finish_setting_aside()?;
@@ -97,6 +97,10 @@ impl Member {
                 return Err(io::Error::other(format!("{} {why}", data.display())));
             }
             members.retain(|peer| !saved.departed.contains(&peer.key));
+            // A full disk must not keep the replica down.
+            if let Err(error) = crate::disks::vouch(&data, &vouching) {
+                tracing::warn!(%error, "cannot vouch for this disk, so a restore from it may need --trust-unsigned");
+            }
             disk.set_patient(true);
             let wal = Wal::open(disk.clone(), saved.applied, |error| forgive(&members, error))?;
             Ok((disk, saved, wal, members))

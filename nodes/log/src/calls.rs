@@ -296,6 +296,21 @@ impl Call for GiveCut {
     type Reply = Reply<Cut>;
 }
 
+/// From the operator to the leader: the days before that one which a prune of this date and cut has left, because a later
+/// day had been filed first. Each comes with that later day.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Outlasting {
+    pub before: Day,
+    pub date: Day,
+    pub cut: u64,
+}
+
+impl Call for Outlasting {
+    const NAME: &'static str = "log.outlasting";
+    const MAX_REPLY: usize = MIB;
+    type Reply = Reply<BTreeSet<(Day, Day)>>;
+}
+
 /// From the operator to the leader: the next sessions, in order, that this hold takes on its days. The reply is `None`
 /// if the shard may have lost some, or cannot read them.
 #[derive(Debug, Clone, Serialize, Deserialize)]

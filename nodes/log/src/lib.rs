@@ -31,6 +31,7 @@ mod restoring;
 mod retention;
 mod salvaging;
 mod seat;
+pub mod set_aside;
 mod shards;
 pub mod signing_keys;
 mod status;

@@ -24,6 +24,7 @@ use crate::gate::{Gate, is_counter};
 use crate::intake::Intake;
 use crate::reading::Reading;
 use crate::seat::Seat;
+use crate::set_aside::SetAside;
 use crate::store::Limits;
 use crate::{Status, keeping, obeying, upkeep};
 
@@ -93,7 +94,7 @@ impl Server {
     pub async fn start(home: &Home) -> anyhow::Result<Self> {
         let (signing_key, full_bytes) = (home.signing_key()?, Config::full_bytes(home)?);
         let cosigning = Cosigning::new(home.config::<Config>()?.cosigners, home)?;
-        let configured = Configured::of(home)?;
+        let (configured, listed) = (Configured::of(home)?, archiving::Listed::of(home)?);
         if !Network::of(home)?.log_keys.contains(&signing_key.public()) {
             return Err(BadInput::new("signing.key is not one of network.toml's log_keys").into());
         }
@@ -129,6 +130,7 @@ impl Server {
         let mut tasks = JoinSet::new();
         tasks.spawn(log.clone().follow_operator());
         tasks.spawn(log.clone().answer_for_deposits());
+        tasks.spawn(log.clone().give_back_ledger());
         // It recovers with its shard meanwhile, and serves nobody. A closed directory gives it deposits, but no roster.
         Seat::in_roster(&directory, key).await;
         // A later change of leader then needs no directory.
@@ -152,6 +154,8 @@ impl Server {
         tasks.spawn(publish_metrics(log.clone(), intake.clone()));
         tasks.spawn(log.clone().settle_doubts());
         tasks.spawn(log.clone().note_days(Writer::new(witnesses.clone(), group, &log.signing_key)));
+        listed.map(|it| tasks.spawn(it.note(log.clone(), witnesses.clone())));
+        tasks.spawn(SetAside::tend(node.clone(), log.clone(), home.data()));
         let named = witnesses.clone();
         serve_through(true, &node, &log, move |log, _, _, days: Losses| log.losses(named.clone(), days));
         let census = Census::new(node.clone(), home.clone(), directory.clone(), witnesses.clone());

@@ -10,8 +10,10 @@ use alibi_records::receipts::SessionId;
 use alibi_replica::Unavailable;
 use alibi_rpc::Node;
 
-use crate::calls::{Followed, GetLegacy, GiveCut, HeldSessions, IdleHolds, Refusal, Reply, Retain, Retained};
-use crate::keeping::holding::{self, held, idle, misdated};
+use crate::calls::{
+    Followed, GetLegacy, GiveCut, HeldSessions, IdleHolds, Outlasting, Refusal, Reply, Retain, Retained,
+};
+use crate::keeping::holding::{self, held, idle, misdated, outlasting};
 use crate::machine::{Command, Log, Outcome};
 use crate::reading::{Reading, unavailable};
 use crate::store::{Segment, Source};
@@ -33,9 +35,17 @@ pub fn serve(node: &Node, log: &Arc<Reading>, operator: impl Fn(&PublicKey) -> b
     node.serve(operator.clone(), move |_, call: Followed| followed(it.clone(), call));
     let it = log.clone();
     node.serve(operator.clone(), move |_, IdleHolds(holds)| {
-        search(it.clone(), move |files, segments, _| idle(files, segments, holds))
+        let log = it.clone();
+        async move {
+            let (ledger, shard) = (log.replica.read(|state| state.ledger().clone()).await?, log.shard);
+            search(log, move |files, segments, _| idle(files, segments, (&ledger, shard), holds)).await
+        }
     });
-    salvaging::serve(node, log, operator);
+    let it = log.clone();
+    node.serve(operator, move |_, Outlasting { before, date, cut }| {
+        search(it.clone(), move |_, segments, _| Ok(outlasting(segments, before, date, cut)))
+    });
+    salvaging::serve(node, log);
 }
 
 async fn retain(log: Arc<Reading>, order: Retain) -> Reply<Retained> {

@@ -27,8 +27,8 @@ pub struct Restoring<'a> {
     pub absent_on: Option<Day>,
     /// The register, after the move to the new epoch.
     pub moved: &'a Held,
-    /// Whether the shard serves nobody until it has looked in its archive.
-    pub awaits_archive: bool,
+    /// Whether the shard serves nobody until it has looked in its archive. With `None`, it does so if the copy had one.
+    pub awaits_archive: Option<bool>,
     pub network: &'a Network,
     /// Those of the log's signing keys that were ever in use. An archive may have begun under any.
     pub log_keys: &'a [Identity],
@@ -45,6 +45,7 @@ pub struct Plan {
     commands: Vec<Command>,
     /// All that the restored shard has.
     pub ledger: Ledger,
+    pub awaits_archive: bool,
 }
 
 impl Restoring<'_> {
@@ -64,13 +65,14 @@ impl Restoring<'_> {
             let lost = (self.source.epoch(), changes);
             ledger = ledger.joined(&orders.convert_copy(&copy.legacy(shard), lost, finished, self.operator));
         }
+        let awaits_archive = self.awaits_archive.unwrap_or(copy.catalogue().is_some());
         let keys = self.log_keys.iter().map(|key| Key::new(self.network.log_keys.first(), key, shard)).collect();
         let mut commands = copy.released_deletions(self.released.0, shard);
         commands.extend(self.absent_on.map(Command::Date));
-        commands.push(Command::Restored(Restored { head, awaits_archive: self.awaits_archive, keys }.into()));
+        commands.push(Command::Restored(Restored { head, awaits_archive, keys }.into()));
         commands
             .extend(ledger.batches_beyond(copy.ledger()).into_iter().map(|entries| Command::Learn { shard, entries }));
-        Ok(Plan { source: self.source, epoch: self.moved.epoch, commands, ledger })
+        Ok(Plan { source: self.source, epoch: self.moved.epoch, commands, ledger, awaits_archive })
     }
 }
 

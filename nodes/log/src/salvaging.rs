@@ -1,4 +1,4 @@
-//! Giving a running shard the segments that it lacks, from a backup or an old disk on the operator's machine.
+//! Giving a running shard the segments that it lacks, from a backup or an old disk.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::{Hash, PublicKey};
+use alibi_base::Hash;
 use alibi_directory::retention::Ledger;
 use alibi_records::receipts::Day;
 use alibi_records::witness::Held;
@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
+use crate::archiving::refilling::{GetWanted, refill};
 use crate::calls::Reply;
 use crate::keeping::bring;
 use crate::machine::{Adopting, Adoption, Command, Log, Outcome, Staging, Whence};
@@ -26,7 +27,7 @@ use crate::store::{Archive, Found, Likeness, Limits, Segment, Source};
 
 const CALL_TIME: Duration = Duration::from_secs(120);
 
-/// From the operator to the leader: how much has the shard of this segment, whose tiles have these roots?
+/// To the leader: how much has the shard of this segment, whose tiles have these roots?
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Compare(pub Segment, pub Vec<Hash>);
 
@@ -52,15 +53,39 @@ pub struct Salvaged {
     pub receipts: u64,
     /// The day of each segment that could not be read.
     pub unread: BTreeSet<Day>,
+    /// The same for each that the archive has lost, and that the copy has a part of but could not replace.
+    pub unmended: BTreeSet<Day>,
+    /// Whether the copy's last commands may be missing.
+    pub is_torn: bool,
 }
 
-pub(crate) fn serve(
-    node: &Node,
-    log: &Arc<Reading>,
-    operator: impl Fn(&PublicKey) -> bool + Clone + Send + Sync + 'static,
-) {
+impl Salvaged {
+    /// Whether the shard now has all that the copy had, where it can be read.
+    pub fn is_whole(&self) -> bool {
+        self.shortfall(0).next().is_none()
+    }
+
+    /// Why not, in words that follow the copy's name.
+    pub fn shortfall(&self, shard: u16) -> impl Iterator<Item = String> {
+        let named = |days: &BTreeSet<Day>| {
+            (!days.is_empty())
+                .then(|| format!("{} in log-{shard}", Vec::from_iter(days.iter().map(Day::to_string)).join(", ")))
+        };
+        let unread = named(&self.unread).map(|days| format!("is damaged, and may have more of {days}"));
+        let unmended = named(&self.unmended).map(|days| {
+            format!(
+                "could not replace what the archive has lost of {days}, so that still cannot be read: try a later copy"
+            )
+        });
+        let torn =
+            self.is_torn.then(|| format!("has a torn or damaged entry, and may have had more of log-{shard} after it"));
+        [unread, unmended, torn].into_iter().flatten()
+    }
+}
+
+pub(crate) fn serve(node: &Node, log: &Arc<Reading>) {
     let it = log.clone();
-    node.serve(operator.clone(), move |_, Compare(segment, tiles)| {
+    node.serve(log.may_salvage(), move |_, Compare(segment, tiles)| {
         let log = it.clone();
         async move {
             let (size, staging) = log.replica.read(|state| (state.tree().size, state.next_staging())).await?;
@@ -68,7 +93,7 @@ pub(crate) fn serve(
         }
     });
     let it = log.clone();
-    node.serve(operator, move |_, Bring(adopting)| {
+    node.serve(log.may_salvage(), move |_, Bring(adopting)| {
         let log = it.clone();
         async move {
             log.in_service()?;
@@ -107,13 +132,41 @@ impl Remains {
         self.copy.ledger()
     }
 
+    fn on_disk(&self) -> impl Iterator<Item = Found> {
+        self.copy.on_disk().map(|segment| Found { files: self.copy.source(), segment: segment.clone() })
+    }
+
+    /// Whether its files may have a receipt that this ledger has pruned.
+    pub(crate) fn has_pruned(&self, ledger: &Ledger, shard: u16) -> bool {
+        self.on_disk().any(|found| found.cover(ledger, shard).is_some())
+    }
+
+    /// Whether they may have one that a release up to 0.8 saved, and that is not pruned.
+    pub(crate) fn has_unstamped(&self, ledger: &Ledger, shard: u16) -> bool {
+        self.on_disk().any(|it| it.segment.stamp.time == 0 && it.cover(ledger, shard).is_none_or(|it| !it.is_total()))
+    }
+
     /// Nothing is brought of which the ledger has pruned every receipt.
-    pub async fn salvage(self, (number, shard): (u16, Group), ledger: Ledger) -> anyhow::Result<Salvaged> {
+    pub async fn salvage(mut self, (number, shard): (u16, Group), ledger: Ledger) -> anyhow::Result<Salvaged> {
         let runtime = Handle::current();
         spawn_blocking(move || {
             let compare = |call| Ok(runtime.block_on(shard.call(&call, CALL_TIME))??);
             let order = |adopting| Ok(runtime.block_on(shard.call(&Bring(adopting), CALL_TIME))?);
-            give(&self.copy, self.archive, (number, &ledger), compare, order)
+            let put = |chunk| Ok(runtime.block_on(shard.call(&chunk, CALL_TIME))?);
+            let (mut refilled, mut unmended) = (0, BTreeSet::new());
+            for wanted in runtime.block_on(shard.call(&GetWanted, CALL_TIME))? {
+                let is_back = refill((&mut self.copy, self.archive.as_ref()), &wanted, put)?;
+                let Some(lost) = wanted.0.contents.segment() else { continue };
+                let is_here = |it: &&Segment| self.archive.is_some() || !self.copy.source().is_away(&it.runs_file());
+                match is_back {
+                    true => refilled += lost.receipts,
+                    false => unmended.extend(
+                        self.copy.segments().iter().filter(is_here).any(|it| it.is_kin_of(lost)).then_some(lost.day),
+                    ),
+                }
+            }
+            let given = give(&self.copy, self.archive, (number, &ledger), compare, order)?;
+            Ok(Salvaged { receipts: given.receipts + refilled, unmended, ..given })
         })
         .await?
     }

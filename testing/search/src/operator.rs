@@ -154,7 +154,7 @@ impl Operator {
         tracing::info!(?role, %ip, age, "the operator salvages");
         let tell =
             |told: String| count(if told.contains(" 0 ") { "salvages of nothing" } else { "salvages of receipts" });
-        session().retention().await?.salvage(Path::new(COPY), false, tell).await
+        session().retention().await?.salvage(Path::new(COPY), Default::default(), tell).await
     }
 
     /// Writes an image to [`COPY`], and returns its host and age. `None` if that disk has no save.

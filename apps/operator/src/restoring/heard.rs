@@ -57,6 +57,16 @@ impl Session {
         Ok(heard)
     }
 
+    /// A replica may have been started meanwhile.
+    pub(super) async fn hear_again(&self, heard: &mut Heard, groups: &[Group]) -> anyhow::Result<()> {
+        heard.note_replicas(self.ask_replicas(groups).await);
+        // The first reading is only what later ones are compared with.
+        if !heard.witnesses.is_empty() {
+            heard.note_registers(&self.await_registers().await?);
+        }
+        Ok(())
+    }
+
     async fn ask_replicas(&self, groups: &[Group]) -> Vec<(Option<u16>, Peer, Option<Status>)> {
         let ask = async |group: &Group| {
             let (shard, answers) = (group.shard, Admin::new(&self.node, &group.members).status().await);

@@ -4,6 +4,7 @@
 //! is taken only if its replicas say that they have no more, or if she names it.
 
 mod directory;
+mod disks;
 mod heard;
 mod salvaging;
 mod shard;
@@ -13,19 +14,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use alibi_base::{BadInput, Home, Peer, checksummed, files};
 use alibi_records::receipts::Day;
 use alibi_records::witness::{Epoch, GroupName, Held};
 use alibi_replica::{Examined, Source, TENURE};
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 
 use self::directory::legacy_in;
+use self::disks::{OLD_DATA, disks_in, main_disk};
 use self::heard::Heard;
 use crate::backups::{Contents, contents_of, hold_still};
 use crate::replicas::Group;
-use crate::{Folder, Session};
+use crate::{Folder, Session, Trust};
 
 /// More than a group's elections add, and than a directory publishes while its witnesses cannot hear of it.
 const MARGIN: u64 = 1 << 21;
@@ -34,6 +36,8 @@ const SPREAD: u64 = 1 << 16;
 const MOVE_TIME: Duration = Duration::from_secs(10);
 /// Covers the drift between two clocks over a [`TENURE`], and an answer that is on its way.
 const TENURE_SLACK: Duration = Duration::from_secs(1);
+/// A restore that has taken longer since it heard of the groups asks again before it fences any.
+const HEARD_FOR: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 /// Where no witness can say how far the directory had counted, it goes on from this far past the date, which may be slow.
 const UNHEARD: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
@@ -54,8 +58,7 @@ pub struct Restore {
     pub give_up_orders: bool,
     /// Have a shard serve at once, without waiting to take back what its archive has.
     pub without_archive: bool,
-    /// Take a backup that only a retired key vouches for, or none, although she has made one since the keys changed.
-    pub trust_retired: bool,
+    pub trust: Trust,
 }
 
 /// A group, and the folder that has its copy. A shard that is newer than the backup has none.
@@ -81,7 +84,7 @@ impl Session {
         let is_current = self.learn_of_voters(&registers).await?;
         self.gather_log_keys().await?;
         let (groups, (mut copies, is_backup)) = (self.folder.groups()?, self.folder.copies_in(asked, &registers)?);
-        self.folder.check_seal(&asked.source, asked.trust_retired)?.into_iter().for_each(&tell);
+        self.folder.check_seal(&asked.source, asked.trust)?.into_iter().for_each(&tell);
         for name in &asked.groups {
             let is_known = copies.iter().any(|copy| copy.group.to_string() == *name);
             ensure!(is_known, files::blame(&asked.source, format!("holds no such group as {name:?}")));
@@ -92,7 +95,7 @@ impl Session {
         let is_at_stake = |heard: &Heard, group: &Group| {
             copies.iter().any(|copy| copy.group.shard == group.shard && objection(heard, copy).is_none())
         };
-        let heard = self.hear(&groups, is_at_stake, &tell).await?;
+        let (mut heard, heard_at) = (self.hear(&groups, is_at_stake, &tell).await?, Instant::now());
         copies.retain(|copy| {
             let objection = objection(&heard, copy);
             objection.inspect(|why| tell(format!("{} is left alone: {why}.", copy.group))).is_none()
@@ -112,6 +115,10 @@ impl Session {
         if !is_current {
             self.folder.check_shards(&copies, directory, &registers)?;
         }
+        self.folder.check_members_of_directory(&copies, &registers, asked)?;
+        if copies.iter().any(|copy| copy.group.shard.is_some()) {
+            self.check_stores(asked, &tell).await?;
+        }
         let now = choose_time(&copies, &heard, &tell)?;
         self.replace_hosts(&copies, &heard, &asked.replace, &tell).await?;
 
@@ -120,6 +127,16 @@ impl Session {
             folder.homes_of(&folder.group(group.shard)?)?;
             held.iter().try_for_each(|(copy, _)| Source::open(copy, &keys)?.verify())?;
             group.shard.map(|shard| folder.unconverted_prunes(shard)).transpose()?;
+        }
+        if heard_at.elapsed() > HEARD_FOR {
+            self.hear_again(&mut heard, &groups).await?;
+            if let Some((copy, why)) = copies.iter().find_map(|copy| Some((copy, objection(&heard, copy)?))) {
+                bail!(BadInput(format!("nothing was restored, since {} has come back: {why}", copy.group)));
+            }
+        }
+        if !is_backup {
+            let others = disks_in(&asked.source)?.into_iter().filter(|disk| *disk != main_disk(&asked.source));
+            others.for_each(|disk| tell(format!("{} is another disk, which may have more.", disk.display())));
         }
         if folder.orders()?.directory.members.is_empty() {
             tell("Only a release before 0.4 has used this folder: repeat any order given since the copy.".into());
@@ -191,7 +208,8 @@ impl Session {
     async fn move_on(&self, folder: &Folder, copy: &Copy, now: Duration) -> anyhow::Result<Held> {
         let (group, operator) = (folder.group(copy.group.shard)?, folder.home().identity()?);
         let path = folder.home().path().join(LAST_EPOCH);
-        let last = fs::read(&path).ok().and_then(|bytes| checksummed::decode(LAST_EPOCH_FORMAT, &bytes).ok());
+        let advice = "put back your copy of that file. If you have none, check this machine's date, and delete it";
+        let last = checksummed::read(LAST_EPOCH_FORMAT, &path).map_err(|why| BadInput(format!("{why}: {advice}")))?;
         let above = copy.examined().map(|it| it.epoch).into_iter().chain(last).fold(Epoch::at(now), Epoch::max);
         let moved = self.witnesses()?.move_on(&operator, group.name(), group.members.clone(), above, MOVE_TIME).await;
         let unsure = || format!("the witnesses may have stopped {group} for this restore: run it again");
@@ -312,6 +330,25 @@ impl Folder {
         Ok(())
     }
 
+    /// Refuses to found the directory on replicas that a later order has replaced, since no node would look for it there.
+    fn check_members_of_directory(
+        &self,
+        copies: &[Copy],
+        registers: &BTreeMap<GroupName, Held>,
+        asked: &Restore,
+    ) -> anyhow::Result<()> {
+        let Some(copy) = copies.iter().find(|copy| copy.group.shard.is_none()) else { return Ok(()) };
+        let is_replaced = |peer: &Peer| asked.replace.iter().any(|(old, _)| *old == peer.address);
+        let has_left = |peer: &&Peer| copy.examined().is_some_and(|it| it.departed.contains(&peer.key));
+        let votes = |peer: &Peer| registers.get(&GroupName::Directory).is_some_and(|it| it.voters().contains(peer));
+        let removed = copy.group.members.iter().filter(has_left).find(|peer| !is_replaced(peer) && !votes(peer));
+        let is_old = removed.is_some() || self.unknown_voter(&copy.group, registers).is_some() && !asked.give_up_orders;
+        let advice = "copy the present network.toml into it, from any node. Then copy each present replica's home, \
+                      without `data`, into hosts/, or give --replace for one that is gone";
+        ensure!(!is_old, BadInput(format!("this folder is from before the directory changed its replicas: {advice}")));
+        Ok(())
+    }
+
     fn homes_of(&self, group: &Group) -> anyhow::Result<Vec<Home>> {
         ensure!(!group.members.is_empty(), BadInput(format!("the operator's folder has no replica of {group}")));
         let home = |peer: &Peer| {
@@ -366,7 +403,7 @@ impl Folder {
         // Nothing moves until all is copied, since the source may be one of these.
         for home in &homes {
             if home.data().exists() {
-                let mut aside = (1..).map(|n| home.path().join(format!("data.old-{n}")));
+                let mut aside = (1..).map(|n| home.path().join(format!("{OLD_DATA}{n}")));
                 let aside = aside.find(|path| !path.exists()).context("no free name")?;
                 fs::rename(home.data(), &aside)?;
                 tell(format!("{} has that home's earlier data, unencrypted.", aside.display()));
@@ -407,7 +444,11 @@ impl Folder {
             };
             return Ok((groups.into_iter().map(copy).collect::<Result<_, _>>()?, true));
         }
-        let held = examine(Some(Home::new(source).data()).filter(|data| data.exists()).unwrap_or(source.into()))?;
+        let held = examine(main_disk(source)).or_else(|why| {
+            let others = disks_in(source)?.into_iter().filter(|disk| *disk != main_disk(source));
+            let others = String::from_iter(others.map(|disk| format!("; {} is another disk", disk.display())));
+            bail!(BadInput(format!("{why}{others}")))
+        })?;
         // All of its members may have been replaced since.
         let removed = self.orders()?.removed;
         let was_in = |group: &Group, peer: &Peer| removed.get(&peer.address) == Some(&(group.shard, peer.key));

@@ -2,14 +2,34 @@
 
 use std::path::Path;
 
+use alibi_base::BadInput;
 use alibi_directory::retention::{Body, Entry, Ledger};
+use alibi_log::archiving::Listed;
 use alibi_log::released::Hold;
 use alibi_log::{Plan, Restoring};
 use alibi_records::receipts::Day;
 use alibi_records::witness::Held;
 use alibi_replica::Source;
+use anyhow::{Context, ensure};
 
-use crate::Folder;
+use super::Restore;
+use crate::{Folder, Session};
+
+const USE_PRESENT_STORES: &str =
+    "give `alibi admin archive` the archive.toml that a log replica's host has, or list the same stores";
+
+impl Session {
+    /// Refuses to send a shard to stores that the log has left, where it would find too little and record a loss.
+    pub(super) async fn check_stores(&self, asked: &Restore, tell: impl Fn(String)) -> anyhow::Result<()> {
+        let (own, witnesses) = (Listed::of(self.folder.home())?, self.witnesses()?);
+        if Listed::is_outdated(own.as_ref(), &witnesses).await.context("cannot read the witnesses")? {
+            let why = format!("folder is from before the archive got its present stores: {USE_PRESENT_STORES}");
+            ensure!(asked.without_archive, BadInput(format!("nothing was restored, since this {why}")));
+            tell(format!("This {why}."));
+        }
+        Ok(())
+    }
+}
 
 impl Folder {
     /// Her copy of the ledger then has all that the restored shard will.
@@ -21,7 +41,8 @@ impl Folder {
         without_archive: bool,
         tell: impl Fn(String),
     ) -> anyhow::Result<Plan> {
-        let (orders, awaits_archive) = (self.orders()?, self.has_archive() && !without_archive);
+        let (orders, has_archive) = (self.orders()?, self.has_archive()?);
+        let awaits_archive = if without_archive { Some(false) } else { has_archive.then_some(true) };
         // The last is the spare.
         let log_keys = self.secrets(self.network.log_keys.iter().rev().skip(1))?;
         let restoring = Restoring {
@@ -45,8 +66,11 @@ impl Folder {
                  lost-holds`."
             ));
         }
-        if awaits_archive {
+        if plan.awaits_archive {
             tell(format!("log-{shard} takes back what its archive has once it runs, and serves nobody until then."));
+        }
+        if plan.awaits_archive && !has_archive {
+            tell(format!("This folder has no archive.toml, and log-{shard} needs one: {USE_PRESENT_STORES}."));
         }
         Ok(plan)
     }

@@ -26,7 +26,7 @@ impl Session {
         let reply = self.node.call(leader, &GetCondition, TIMEOUT).await.ok().and_then(Result::ok);
         let listed = Settings::of(self.folder.home()).ok().flatten().map(|it| it.labels()).unwrap_or_default();
         let is_known = reply.is_some();
-        let condition = reply.flatten().or(self.folder.has_archive().then(Condition::default))?;
+        let condition = reply.flatten().or(self.folder.has_archive().unwrap_or(true).then(Condition::default))?;
         Some(ArchiveState { condition, listed, is_known })
     }
 }
@@ -58,7 +58,7 @@ impl ArchiveState {
             }
         }
         problems.extend(first_lost.iter().map(|first| {
-            let advice = "copy them into a store from the folder `archive` of a backup, after `alibi admin backup` has run on it once more";
+            let advice = "give `alibi admin salvage` the folder of a backup, or an old disk";
             let segments_are = counted_as(*lost, "segment is", "segments are");
             Cause::ArchiveLost.of(&subject, format!("{segments_are} sound in no store, such as {first}: {advice}"))
         }));

@@ -79,7 +79,9 @@ impl Command {
             }
             Self::Release { name, .. } => {
                 let log = session.retention().await?;
-                log.release(&name).await?;
+                if !log.release(&name).await? {
+                    writeln!(io::stdout(), "The hold {name:?} was already released.")?;
+                }
                 log
             }
             Self::Prune { before, keep_days, .. } => {
@@ -91,8 +93,9 @@ impl Command {
                     return Err(BadInput(format!("--before {before} is in the future; today is {today}")).into());
                 }
                 let log = session.retention().await?;
-                let notes = log.prune(before, keep_days, |pruned| drop(writeln!(io::stdout(), "{pruned}"))).await?;
-                notes.iter().try_for_each(|note| writeln!(io::stdout(), "{note}"))?;
+                let done = log.prune(before, keep_days, |pruned| drop(writeln!(io::stdout(), "{pruned}"))).await?;
+                done.notes.iter().try_for_each(|note| writeln!(io::stdout(), "{note}"))?;
+                anyhow::ensure!(done.left.is_empty(), "the prune is done, but {}", done.left.join("; and "));
                 log
             }
         };

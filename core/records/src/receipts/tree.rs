@@ -52,8 +52,15 @@ impl Frontier {
 
     /// The tree as it was when its size was last a multiple of `2^level`.
     pub fn head_above(&self, level: u32) -> TreeHead {
+        let tree = self.above(level);
+        TreeHead { size: tree.size, root: tree.root() }
+    }
+
+    /// The tree that has that head.
+    #[must_use]
+    pub fn above(&self, level: u32) -> Self {
         let size = self.size >> level << level;
-        TreeHead { size, root: Self { size, peaks: self.peaks[..size.count_ones() as usize].into() }.root() }
+        Self { size, peaks: self.peaks[..size.count_ones() as usize].into() }
     }
 }
 

@@ -19,6 +19,7 @@ use super::cipher::{Cipher, released};
 use super::host;
 use super::watchdog::Watchdog;
 use crate::Unavailable;
+use crate::disks::VOUCHER;
 
 /// Commands are refused with less room than this, which is kept for saves, elections and what is in flight.
 const RESERVE_BYTES: u64 = 256 << 20;
@@ -28,7 +29,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const UNREADABLE_FOR: Duration = Duration::from_secs(30);
 const HANG_POLL: Duration = Duration::from_millis(200);
 /// Where a replica's data gathers while it is being set aside.
-const GOING_ASIDE: &str = "aside";
+pub const GOING_ASIDE: &str = "aside";
 /// Names a file that holds the fault to act out, if any.
 const FAULTS_VARIABLE: &str = "ALIBI_DISK_FAULTS";
 
@@ -119,6 +120,10 @@ impl Disk {
                 if part.exists() && !moved.exists() {
                     fs::rename(part, moved)?;
                 }
+            }
+            let voucher = self.folder.join(VOUCHER);
+            if voucher.exists() {
+                fs::copy(voucher, going.join(VOUCHER))?;
             }
             sync(&going)?;
             self.make_folders()

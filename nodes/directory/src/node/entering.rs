@@ -21,7 +21,8 @@ impl Server {
         self.serve(Callers::Operator, |server, _, Enter { entry, holds }| async move {
             server.enter(std::slice::from_ref(&entry), Command::Enter(entry.clone(), holds)).await
         });
-        self.serve(Callers::Operator, |server, _, Merge(entries)| async move {
+        // Each entry bears the operator's signature.
+        self.serve(Callers::Shards, |server, _, Merge(entries)| async move {
             server.enter(&entries, Command::Merge(entries.clone())).await
         });
     }

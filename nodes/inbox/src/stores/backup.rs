@@ -35,6 +35,7 @@ pub struct Outcome {
 /// Adds what the backup lacks, and replaces its damaged copies.
 pub fn back_up(folder: &Path, list: Option<&Path>, backup: &Path) -> anyhow::Result<Outcome> {
     let stores = Stores::existing(folder, list)?;
+    files::check_backup_place(backup, folder)?;
     // A first backup that was killed may have left the draft of its mark.
     if !is_a_backup(backup)?
         && let Some(name) = files::contents_of(backup).find(|name| !name.starts_with(".tmp"))

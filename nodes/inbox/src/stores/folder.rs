@@ -10,12 +10,12 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use alibi_base::files::mount_of;
 use alibi_base::{Hash, files};
 use parking_lot::Mutex;
 
 use super::medium::Medium;
 use super::member::{BUFFER_BYTES, FORMAT_FILE, verify};
-use super::mounts::mount_of;
 use crate::abandoned::{self, SAFE};
 use crate::disk::{RESERVED_BYTES, free_bytes, make_folder, set_aside, sync, try_writing_in};
 use crate::item::{FILES, MESSAGES, Name};

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alibi_base::Hash;
+use alibi_base::files::mount_of;
 use alibi_stores::Failure;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::flaws::{FLAWS, Flaw, Notes, subject_of};
 use super::medium::Medium;
-use super::mounts::mount_of;
 use super::pace::Pace;
 use super::released;
 use super::stock::{Standing, Stock};

@@ -5,9 +5,8 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use alibi_base::system::drive_of;
 use alibi_base::{Hash, checksummed};
 
 use super::calls::Wait;
@@ -18,19 +17,6 @@ const FORMAT: u32 = 1;
 
 /// By each folder's label.
 pub type Mounts = BTreeMap<String, PathBuf>;
-
-/// The top of the file system that a path lies on, or would.
-pub fn mount_of(path: &Path) -> io::Result<PathBuf> {
-    let nearest = path.ancestors().find_map(|it| unless_gone(it.canonicalize()).transpose());
-    let mut top = nearest.ok_or(io::ErrorKind::NotFound)??;
-    let drive = drive_of(&top)?;
-    while let Some(above) = top.parent()
-        && drive_of(above)? == drive
-    {
-        top.pop();
-    }
-    Ok(top)
-}
 
 impl Stores {
     /// Inboxes that share stores may mount them differently, so each has a note of its own.

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use alibi_base::{Hash, Peer};
+use alibi_base::{Hash, Identity, Peer};
 use alibi_replica::{Admin, Files, Group, Holders, Unavailable};
 use alibi_rpc::{Call, Node};
 use alibi_stores::Store;
@@ -23,7 +23,7 @@ use tokio::task::spawn_blocking;
 use crate::keeping::sweeping::sweep_backup;
 use crate::machine::Log;
 use crate::reading::{Reading, unavailable};
-use crate::store::{Archive, Catalogue, Custody, Limits, Object, Packer, Source, unreadable};
+use crate::store::{Archive, Catalogue, Custody, Found, Limits, Object, Packer, Segment, Source, unreadable};
 
 const CALL_TIME: Duration = Duration::from_secs(120);
 const COMPARED_BYTES: u64 = 4 << 20;
@@ -83,8 +83,12 @@ pub async fn back_up(
 ) -> anyhow::Result<()> {
     let (shard, runtime, (whole, missed)) = (Group::new(node, replicas), Handle::current(), Default::default());
     let copier = Arc::new(Mutex::new(Copier { shard, runtime, folder: archive.into(), whole, missed, last: None }));
-    let it = copier.clone();
-    let take_over = move |saved: &[u8], held: &Files| it.lock().take_over(saved, held);
+    let (it, place, keys) = (copier.clone(), folder.to_owned(), holders.all.clone());
+    let take_over = move |saved: &[u8], held: &Files| {
+        let mut needless = it.lock().take_over(saved, held)?;
+        needless.extend(pruned_files(&place, &keys, number, saved)?);
+        Ok(needless)
+    };
     Admin::new(node, replicas).backup_with(folder, holders, take_over).await?;
     let (folder, holders) = (folder.to_owned(), holders.all.clone());
     spawn_blocking(move || copier.lock().finish(&alibi_replica::Source::open(&folder, &holders)?, number)).await?
@@ -149,6 +153,20 @@ impl Copier {
         ensure!(missed == 0, Incomplete(missed));
         Ok(())
     }
+}
+
+/// Those files of an earlier backup of which a saved state's ledger has pruned every receipt. The shard's may have grown first.
+fn pruned_files(folder: &Path, keys: &[Identity], shard: u16, saved: &[u8]) -> io::Result<Vec<String>> {
+    let (ledger, on_disk) = Log::ledger_and_disk_in(saved)?;
+    let open = || alibi_replica::Source::open(folder, keys)?.replay::<Log>(&Limits::FORMAT_1);
+    // What cannot be read is for the copying to mend or refuse.
+    let Some(Ok(earlier)) = ledger.prunes().next().map(|_| open()) else { return Ok(Vec::new()) };
+    let is_pruned = |segment: &&Segment| {
+        let found = Found { files: earlier.files().into(), segment: (*segment).clone() };
+        !on_disk.contains(&segment.leaves.start)
+            && found.cover(&ledger, shard).is_some_and(|cover| found.is_pruned(&cover).is_ok_and(|is| is))
+    };
+    Ok(earlier.on_disk().filter(is_pruned).flat_map(Segment::files).map(|(name, _)| name).collect())
 }
 
 /// The backup is sound, and has all else.

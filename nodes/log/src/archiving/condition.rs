@@ -37,6 +37,8 @@ pub(super) struct Found {
     pub counts_with: Option<usize>,
     pub trouble: Option<String>,
     pub unswept: Option<String>,
+    /// Its `breaks`, and how many outlines were due, when it last had them all.
+    pub outlines: (u64, usize),
     /// Whether the replicas keep more than they should, for want of a store that syncs.
     pub holds_back: bool,
     /// Each with the reason, once a repair has failed.

@@ -12,9 +12,11 @@ mod condition;
 #[cfg(feature = "fuzzing")]
 pub mod fuzz;
 mod grounds;
+mod listed;
 mod looking;
 mod moving;
 mod owning;
+pub(crate) mod refilling;
 mod settings;
 pub(crate) mod settling;
 mod tending;
@@ -31,6 +33,7 @@ use alibi_stores::Ground;
 pub use backup::{Incomplete, back_up};
 use condition::Found;
 pub use condition::{Condition, GetCondition, StoreCondition};
+pub use listed::Listed;
 use parking_lot::Mutex;
 pub use settings::Settings;
 use tokio::task::spawn_blocking;
@@ -112,6 +115,7 @@ pub(crate) fn serve(
             looking: ().into(),
         })
     });
+    refilling::serve(node, (log, &keeper), log.may_salvage());
     let is_operator = log.is_operator();
     let archive = log.archive.clone();
     let (is_replica, own) = (Arc::new(is_replica), keeper.clone());

@@ -12,6 +12,7 @@ use anyhow::ensure;
 use tokio::time::{Instant, sleep};
 
 use super::{Keeper, PAUSE};
+use crate::keeping::outlining;
 use crate::keeping::sweeping::{read_tombstones, sweep};
 use crate::machine::{Archival, Log};
 use crate::store::{Archive, Custody, Mended, Object, ObjectId, Packer, SEALED_BYTES};
@@ -147,6 +148,7 @@ impl Keeper {
         };
         let gathered = self.with_archive(gather).await?;
         let catalogue = self.catalogue().await?;
+        self.give_outlines(store).await?;
         let buried = catalogue.buried();
         let has_pruned = stock.keys().filter_map(|path| Object::of_path(path)).any(|it| buried.contains(&it.hash));
         let swept = match self.own(store, folder).await? {
@@ -164,6 +166,23 @@ impl Keeper {
             Err(why) => found[store].unswept = Some(format!("may have receipts that the shard lacks: {why}")),
         }
         Ok(calls)
+    }
+
+    /// A store that refuses them is still swept, since that is how a full one gets room.
+    async fn give_outlines(&self, store: usize) -> anyhow::Result<()> {
+        let (due, log) = (self.local(outlining::due)?, self.log.clone());
+        let breaks = self.found.lock()[store].breaks;
+        let had = self.found.lock()[store].outlines;
+        if due > 0 && had != (breaks, due) && self.sound_stores().contains(&store) {
+            match self.with_archive(move |archive| outlining::give(&*log, &archive.stores[store])).await? {
+                Ok(true) => self.found.lock()[store].outlines = (breaks, due),
+                Ok(false) => {}
+                Err(why) => {
+                    tracing::warn!(%why, store = self.archive.stores[store].label, "cannot give a store outlines")
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Each object has its turn by the calendar, so a new leader goes on where the last one stopped.

@@ -31,7 +31,7 @@ impl Intake {
         }
         let answers = if runs.runs.is_empty() { Vec::new() } else { self.submit(runs).await? };
         let own = replica.epoch().map(|epoch| replica.local(|log| log.bookmark(epoch))).transpose()?;
-        let own = own.filter(|_| replica.fillings() == filling).ok_or(Unavailable::CatchingUp)?;
+        let own = own.flatten().filter(|_| replica.fillings() == filling).ok_or(Unavailable::CatchingUp)?;
         bookmarks.push(own.given_to(endpoint, log.shard, &log.signing_key));
         Ok(Opened { answers, bookmarks, witnesses })
     }

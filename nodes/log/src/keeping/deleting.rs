@@ -107,7 +107,7 @@ pub(super) fn tombstone_for(found: &Found, cover: &Cover, ledger: &Ledger) -> io
     }
     let spared = match asked.is_empty() {
         true => asked,
-        false => foreign_to(&found.files, &found.segment, asked)
+        false => foreign_to(&found.files, &found.segment, None, asked)
             .unwrap_or_else(|_| cover.keeps().filter(|keep| cover.keeps_all_of(keep)).cloned().collect()),
     };
     Ok(Some(Tombstone { objects: Default::default(), prunes: cover.prunes.clone(), ordered: cover.ordered, spared }))

@@ -14,6 +14,7 @@ use crate::machine::{Command, Log};
 use crate::reading::Reading;
 
 const PAUSE: Duration = Duration::from_millis(100);
+const GIVE_BACK_EVERY: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
 
 pub async fn keep_to_ledger(log: Arc<Reading>) {
@@ -59,6 +60,19 @@ impl Reading {
     pub async fn delete_pruned(self: Arc<Self>) -> Result<bool, Unavailable> {
         let work = move || self.deleting.delete(&*self, self.replica.fillings());
         spawn_blocking(work).await.or(Err(Unavailable::CatchingUp))?
+    }
+
+    /// As leader, gives the directory the entries that it has lost. From there they reach any other shard that has.
+    pub async fn give_back_ledger(self: Arc<Self>) {
+        loop {
+            next_beat(GIVE_BACK_EVERY).await;
+            if let (Some(_), Some(operator)) = (self.lead(), self.operator())
+                && let Ok(own) = self.replica.local(|log| log.ledger().clone())
+                && let Err(why) = self.directory.give_back(&own, operator).await
+            {
+                tracing::debug!(%why, "cannot compare the ledger with the directory's");
+            }
+        }
     }
 
     /// Whether or not this replica leads, keeps its copy of the directory's ledger up to date.

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use alibi_directory::retention::Place;
+use alibi_directory::retention::{Ledger, Place};
 use alibi_records::receipts::{Day, SessionId};
 
-use crate::store::{Dictionaries, Naming, Segment, Source, with_eve};
+use crate::store::{Cover, Dictionaries, Found, Naming, Segment, Source, with_eve};
 use crate::{Filter, Loss};
 
 /// The segments that are left from before that day, by the rule for those with no stamp.
@@ -27,18 +27,36 @@ pub fn misdated(segments: &[Segment], before: Day, today: Day) -> BTreeSet<Place
     &BTreeSet::from_iter(unstamped.map(Segment::place)) - &older(segments, before, today).map(Segment::place).collect()
 }
 
-/// Those of the holds that take no session of the segment.
-pub fn foreign_to(files: &Source, segment: &Segment, mut holds: Vec<Filter>) -> io::Result<Vec<Filter>> {
+/// What a prune before that day has left of earlier ones, although no hold keeps it: each day, with the latest under
+/// which the shard had filed by then. One of those two dates was wrong.
+pub fn outlasting(segments: &[Segment], before: Day, date: Day, cut: u64) -> BTreeSet<(Day, Day)> {
+    let is_left = |it: &&Segment| it.pruned.is_none() && it.day < before && it.stamp.time < cut;
+    let left = segments.iter().filter(is_left).map(|it| (it.day, it.day_by(date)));
+    left.filter(|(_, counted)| *counted >= before).collect()
+}
+
+/// Those of the holds that take no session of the segment, but for any that is `pruned`.
+pub fn foreign_to(
+    files: &Source,
+    segment: &Segment,
+    pruned: Option<&Cover>,
+    mut holds: Vec<Filter>,
+) -> io::Result<Vec<Filter>> {
     let dictionary = Dictionaries::default().get(files, segment)?;
     holds.retain(|hold| {
         let hold = hold.caseless_matcher();
-        !dictionary.sessions().any(|session| hold.takes_session(session))
+        !dictionary.sessions().any(|it| hold.takes_session(it) && pruned.is_none_or(|cover| !cover.is_pruned(it)))
     });
     Ok(holds)
 }
 
-/// Those of the holds that take no session of any segment. One that cannot be read matters only if any are left.
-pub fn idle(files: &Source, segments: &[Segment], mut holds: Vec<Filter>) -> io::Result<Vec<Filter>> {
+/// Those of the holds that take no session that is left in any segment. One that cannot be read matters only if any are left.
+pub fn idle(
+    files: &Source,
+    segments: &[Segment],
+    (ledger, shard): (&Ledger, u16),
+    mut holds: Vec<Filter>,
+) -> io::Result<Vec<Filter>> {
     let mut unread = None;
     // The newest are on the disk.
     for segment in segments.iter().rev().filter(|segment| segment.pruned.is_none()) {
@@ -47,7 +65,8 @@ pub fn idle(files: &Source, segments: &[Segment], mut holds: Vec<Filter>) -> io:
         if of_the_day.is_empty() || unread.is_some() && files.is_away(&segment.runs_file()) {
             continue;
         }
-        match foreign_to(files, segment, of_the_day) {
+        let found = Found { files: files.clone(), segment: segment.clone() };
+        match foreign_to(files, segment, found.cover(ledger, shard).as_ref(), of_the_day) {
             Ok(foreign) => holds = holds.into_iter().filter(|hold| !is_of_the_day(hold)).chain(foreign).collect(),
             Err(why) => unread = Some(why),
         }

@@ -6,6 +6,7 @@ mod adopting;
 mod deleting;
 mod following;
 pub mod holding;
+pub mod outlining;
 mod resuming;
 mod sight;
 pub mod sweeping;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use alibi_stores::Store;
 use anyhow::ensure;
 
 use crate::store::{Archive, Folder};
@@ -31,6 +32,10 @@ impl Sight {
         let unseen = Vec::from_iter(unseen.map(|&store| archive.stores[store].label.as_str()));
         ensure!(unseen.len() <= 1, "it was restored, and cannot see its archive in {}", unseen.join(" or "));
         Ok(Self { archive, folder, seen, paths: paths.into_iter().flatten().collect() })
+    }
+
+    pub fn stores(&self) -> impl Iterator<Item = &Store> {
+        self.seen.keys().map(|&number| &self.archive.stores[number])
     }
 
     /// Fails unless each of those stores has been heard at every call since, and is still itself.

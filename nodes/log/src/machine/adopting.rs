@@ -14,7 +14,7 @@ use serde_bytes::ByteBuf;
 
 use super::{Log, Outcome};
 use crate::Totals;
-use crate::store::{Contents, Custody, Entry, Key, Object, Segment, TILE_LEAVES, items};
+use crate::store::{Contents, Custody, Entry, Key, Object, Outline, Segment, TILE_LEAVES, items};
 
 const COPIED_BYTES: u64 = 4 << 20;
 
@@ -29,6 +29,8 @@ pub enum Adopting {
         bytes: ByteBuf,
     },
     Take(Box<Adoption>),
+    /// A restored shard goes on over a segment that was deleted after its copy was made. The open one may be its start.
+    Pass(Box<Outline>),
 }
 
 /// One try at staging a segment. A try in the next round ends it.
@@ -78,6 +80,7 @@ impl Log {
         let is_done = match adopting {
             Adopting::Stage { staging, file, offset, bytes } => self.stage(staging, file, offset, &bytes),
             Adopting::Take(adoption) => self.take(*adoption)?,
+            Adopting::Pass(outline) => self.pass(*outline)?,
         };
         Ok(if is_done { Outcome::Done } else { Outcome::Refused })
     }
@@ -146,6 +149,38 @@ impl Log {
         };
         self.state.totals.add(totals);
         attempts.into_iter().for_each(|attempt| items::note(&self.files, attempt, start));
+        Ok(true)
+    }
+
+    fn pass(&mut self, outline: Outline) -> io::Result<bool> {
+        if self.resuming().is_none() || !outline.is_whole() || !outline.is_pruned_by(self.ledger()) {
+            return Ok(false);
+        }
+        let Outline { segment, tiles, spared, .. } = outline;
+        let is_its_start =
+            |open: &&Segment| open.leaves.start == segment.leaves.start && open.leaves.end <= segment.leaves.end;
+        let start = self.open_segment().filter(is_its_start).cloned();
+        if start.is_none() && segment.leaves.start != self.state.tree.size().next_multiple_of(TILE_LEAVES) {
+            return Ok(false);
+        }
+        Arc::make_mut(&mut self.state.spared).note(&segment, spared);
+        match &start {
+            Some(open) => {
+                let cut = self.state.cut();
+                self.state.tree.drop_last_leaves();
+                self.state.tree.push_tiles(
+                    &self.files,
+                    cut,
+                    self.state.tree.size(),
+                    &tiles[open.whole_tiles() as usize..],
+                );
+                *self.state.segments.last_mut().expect("one is open") = segment;
+                self.seal();
+                open.files().iter().for_each(|(name, _)| self.files.remove(name));
+            }
+            None => self.push_sealed(segment, &tiles),
+        }
+        self.recent = Self::read_recent(&self.files, &self.state, self.limits.recent_leaves)?;
         Ok(true)
     }
 

@@ -1,10 +1,11 @@
 //! What the replicas know of the archive. Only the leader deals with its stores, and the others take its word.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use alibi_base::Hash;
+use alibi_directory::retention::Ledger;
 use alibi_records::receipts::Day;
 use alibi_replica::Files;
 use serde::{Deserialize, Serialize};
@@ -187,6 +188,13 @@ impl Log {
     /// That of a saved state, if it has an archive.
     pub fn catalogue_in(saved: &[u8]) -> io::Result<Option<Arc<Catalogue>>> {
         Ok(State::decode(saved)?.catalogue)
+    }
+
+    /// That of a saved state, and the first leaf of each segment whose files it has.
+    pub fn ledger_and_disk_in(saved: &[u8]) -> io::Result<(Ledger, BTreeSet<u64>)> {
+        let state = State::decode(saved)?;
+        let on_disk = state.segments.iter().filter(|it| state.is_on_disk(it)).map(|it| it.leaves.start).collect();
+        Ok((state.later.ledger, on_disk))
     }
 
     pub fn catalogue(&self) -> Option<&Arc<Catalogue>> {

@@ -36,6 +36,11 @@ impl Log {
         self.state.tree.padded(leaves)
     }
 
+    /// Its tree up to the last whole tile.
+    pub fn whole_tiles(&self) -> Frontier {
+        self.state.tree.edge().above(crate::store::TILE_LEVEL)
+    }
+
     /// Records those of another copy's spans that this one does not have.
     pub(super) fn note_lacking(&mut self, spans: Vec<Span>) {
         self.unrecorded(spans).into_iter().for_each(|span| self.state.missing.add(span));
@@ -90,8 +95,10 @@ impl Log {
         Command::Lacking { spans: vec![span], hold_changes: 0, is_of_this_epoch: false }
     }
 
-    pub fn bookmark(&self, epoch: Epoch) -> Bookmark {
-        Bookmark { signature: None, epoch, head: self.own_head(), missing: self.state.missing.0.len() }
+    /// A restored shard gives none until it has resumed, since its head has spans that are neither filed nor lost.
+    pub fn bookmark(&self, epoch: Epoch) -> Option<Bookmark> {
+        let missing = self.state.missing.0.len();
+        self.resuming().is_none().then(|| Bookmark { signature: None, epoch, head: self.own_head(), missing })
     }
 
     /// Whether it has lost receipts since its last restore.

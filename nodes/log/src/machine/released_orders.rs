@@ -133,7 +133,7 @@ impl Log {
         let Some(number) = self.still_has(gone) else { return Ok(()) };
         let (segment, holds) = (&self.state.segments[number], Vec::from_iter(self.state.holds.values().cloned()));
         if self.state.is_on_disk(segment) && holds.iter().any(|hold| with_eve(hold).takes_day(segment.day)) {
-            let holds = foreign_to(&self.source(), segment, holds)?;
+            let holds = foreign_to(&self.source(), segment, None, holds)?;
             Arc::make_mut(&mut self.state.spared).note(segment, holds);
         }
         self.delete(number, (gone.ordered_by, gone.ordered_on))

@@ -4,8 +4,10 @@ mod archiving;
 mod converting;
 mod items;
 mod keeping;
+mod known_issues;
 mod losing;
 mod restoring;
+mod resuming;
 mod stores;
 mod world;
 
@@ -403,7 +405,8 @@ async fn an_old_releases_segment_is_served_once_it_has_its_snapshots() {
 /// What release 0.8 would have ordered deleted, under holds with no dates.
 fn prunable(log: &Log, before: Day) -> Vec<Doomed> {
     let (segments, holds) = (log.segments(), Vec::from_iter(log.state.holds.values().cloned()));
-    let is_unheld = |it: &&Segment| holds.is_empty() || foreign_to(&log.source(), it, holds.clone()).unwrap() == holds;
+    let is_unheld =
+        |it: &&Segment| holds.is_empty() || foreign_to(&log.source(), it, None, holds.clone()).unwrap() == holds;
     older(segments, before, Day(200))
         .filter(is_unheld)
         .map(|it| Doomed { leaves: it.leaves.clone(), day: it.day, holds: log.holds_mark() })

@@ -191,7 +191,7 @@ impl Archive {
     /// The path of each object that a store has chunks of, with their bytes.
     pub fn stock(&self, store: usize, folder: Folder) -> io::Result<BTreeMap<String, u64>> {
         let (store, mut stock) = (&self.stores[store], BTreeMap::new());
-        for day in store.folders(&folder.path(""))? {
+        for day in store.folders(&folder.path(""))?.into_iter().filter(|name| name != super::outline::FOLDER) {
             for (path, bytes) in store.list(&folder.path(&day))? {
                 let within = path.strip_prefix(&folder.path("")).and_then(|path| path.rsplit_once('/'));
                 if let Some((object, _)) = within.filter(|(_, chunk)| chunk.parse::<u64>().is_ok()) {

@@ -79,9 +79,8 @@ fn covers(prune: &Prune, shard: u16, segment: &Segment, ends_otherwise: impl Fn(
     };
     match &prune.reach {
         Reach::Before { day: before, cuts } => {
-            // Replicas whose clocks were set back filed new receipts under an old day.
-            let day = if stamp.noted <= prune.date { segment.day.max(stamp.noted) } else { segment.day };
-            day < *before && cuts.get(&shard).is_some_and(|cut| stamp.time < cut.time && !is_among(&cut.spared))
+            segment.day_by(prune.date) < *before
+                && cuts.get(&shard).is_some_and(|cut| stamp.time < cut.time && !is_among(&cut.spared))
         }
         Reach::Days { shard: of, days, spared } => {
             *of == shard && stamp.time == 0 && days.contains(&segment.day) && !is_among(spared)

@@ -104,10 +104,8 @@ impl View {
     /// One that is lost from the archive counts as none, since the found one may be its last copy. Of one that was deleted,
     /// the tree still tells whether the found one is the very same.
     pub fn likenesses(&mut self, found: &Segment, tiles: &[Hash]) -> Result<Vec<Likeness>, ReadError> {
-        let is_kin =
-            |own: &&Segment| (own.day, own.stamp, own.place().start) == (found.day, found.stamp, found.place().start);
         let mut likenesses = Vec::new();
-        for own in Vec::from_iter(self.segments().iter().filter(is_kin).cloned()) {
+        for own in Vec::from_iter(self.segments().iter().filter(|own| own.is_kin_of(found)).cloned()) {
             if own.pruned.is_some() {
                 let mut tree = super::tree::Reader::new(self.source());
                 let roots = (own.leaves.start..own.end()).step_by(TILE_LEAVES as usize);

@@ -182,6 +182,16 @@ impl Segment {
         self.leaves.end - self.leaves.start
     }
 
+    /// The day that a prune of that date goes by. Replicas whose clocks were set back filed new receipts under an old one.
+    pub fn day_by(&self, date: Day) -> Day {
+        if self.stamp.noted <= date { self.day.max(self.stamp.noted) } else { self.day }
+    }
+
+    /// Whether the two began alike, so that one may be a copy of the other, or of its start.
+    pub fn is_kin_of(&self, other: &Self) -> bool {
+        (self.day, self.stamp, self.place().start) == (other.day, other.stamp, other.place().start)
+    }
+
     pub fn place(&self) -> Place {
         let start = self.origin.unwrap_or(self.leaves.start);
         Place { day: self.day, start, end: start + self.records() }

@@ -53,6 +53,6 @@ impl Tombstone {
 }
 
 /// It is sealed as the one block of an object, whose key no other text shares.
-fn cipher(name: Hash, key: &Key) -> Keyed {
+pub(super) fn cipher(name: Hash, key: &Key) -> Keyed {
     Keyed::new(Object { contents: Contents::Tree(0..super::TILE_LEAVES), hash: name }, key)
 }

@@ -77,6 +77,11 @@ impl StoredTree {
         added.into_iter().for_each(|(file, bytes)| _ = files.append(&file.name(), &bytes));
     }
 
+    /// Forgets the leaves of a tile that is not whole, of which no file has a hash.
+    pub fn drop_last_leaves(&mut self) {
+        self.0 = self.0.above(TILE_LEVEL);
+    }
+
     /// What these leaves, and then [`Self::pad`], would make of it.
     pub fn padded(&self, leaves: impl IntoIterator<Item = Hash>) -> Frontier {
         let mut tree = self.0.clone();

@@ -22,8 +22,8 @@ use super::places::Taken;
 use super::search::{Search, THREADS};
 use super::snapshots::Gathered;
 use super::{
-    Ahead, Archive, Cover, Dictionaries, Naming, Segment, Source, Spared, TILE_LEAVES, TILE_LEVEL, needed_snapshots,
-    tree,
+    Ahead, Archive, Cover, Dictionaries, Naming, Outline, Segment, Source, Spared, TILE_LEAVES, TILE_LEVEL,
+    needed_snapshots, tree,
 };
 use crate::calls::{Cursor, Page, Stored};
 use crate::{Filter, Pruned};
@@ -113,6 +113,15 @@ impl View {
         tree::Reader::new(&self.files).read(segment.end().checked_sub(TILE_LEAVES)?, TILE_LEVEL).ok()
     }
 
+    /// That of a sealed segment.
+    pub fn outline(&self, segment: &Segment) -> io::Result<Outline> {
+        let (mut tree, firsts) = (tree::Reader::new(&self.files), segment.leaves.start..segment.end());
+        let tiles = firsts.step_by(TILE_LEAVES as usize).map(|first| tree.read(first, TILE_LEVEL));
+        let prunes = segment.pruned.as_ref().and_then(|_| self.cover(segment)).map(|cover| cover.prunes);
+        let (prunes, spared) = (prunes.unwrap_or_default(), self.spared.of(segment).into());
+        Ok(Outline { segment: segment.clone(), tiles: tiles.collect::<io::Result<_>>()?, prunes, spared })
+    }
+
     /// Whether it was deleted, or is about to be. Its object may be gone.
     fn is_gone(&self, segment: &Segment) -> bool {
         segment.pruned.is_some() || self.cover(segment).is_some_and(|cover| cover.is_total())
@@ -159,11 +168,9 @@ impl View {
             let segment = self.segment_of(cursor.leaf)?;
             cursor.leaf = cursor.leaf.max(segment.leaves.start);
             if filter.takes_day(segment.day) && !self.spared.had_none(segment, filter) {
-                // One record does for a day's segments, so that a pruned day costs an audit one call.
-                if let Some(next) = self
-                    .pruning(segment, filter)
-                    .filter(|_| cursor.leaf == segment.leaves.start || self.is_gone(segment))
-                {
+                // A prune may come between two pages, so each has the record. One does for a day's segments, so that a
+                // pruned day costs an audit one call.
+                if let Some(next) = self.pruning(segment, filter) {
                     match pruned.as_ref().map_or(Some(next.clone()), |earlier| earlier.joined(&next)) {
                         Some(both) => pruned = Some(both),
                         None => break,

@@ -70,8 +70,7 @@ impl User for Steward {
         self.changing = self.changing.or(rand::random_bool(0.4).then_some(2));
         if let Some(story) = self.changing {
             if self.held[story] {
-                let released = log.release(STORIES[story]).await;
-                released.or_else(|why| if why.to_string().contains("no hold called") { Ok(()) } else { Err(why) })?;
+                log.release(STORIES[story]).await?;
             } else {
                 log.hold(STORIES[story], of_story(story), true).await?;
             }

@@ -29,7 +29,7 @@ async fn restored(logged: &[Command], witnessed: EntryId, orders: &Orders) -> Lo
         shard: 0,
         absent_on: None,
         moved,
-        awaits_archive: false,
+        awaits_archive: Some(false),
         network: &alibi_records::Network {
             format,
             name,

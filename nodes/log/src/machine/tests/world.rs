@@ -173,6 +173,7 @@ impl World {
                 let stock = archive.stock(number, self.key().folder).unwrap();
                 read_tombstones(self, store, &stock).unwrap();
                 Strays::default().gather(self, &stock).unwrap();
+                assert!(crate::keeping::outlining::give(self, store).unwrap());
                 sweep(store, &stock, &self.log.get_mut().catalogue().unwrap().clone()).unwrap();
             }
         }
