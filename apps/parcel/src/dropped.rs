@@ -1,6 +1,6 @@
 //! Files that were dropped on a page. Their bytes come as one stream, and reach no disk unsealed.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io::Read;
 use std::path::Path;
 
@@ -69,7 +69,7 @@ struct Tree<'a> {
     /// Each folder's path as it was given, and in the parcel.
     folders: HashMap<&'a str, String>,
     /// The names in each, by its path as it was given.
-    taken: HashMap<&'a str, HashSet<String>>,
+    taken: HashMap<&'a str, names::Taken>,
     entries: usize,
 }
 

@@ -1,6 +1,6 @@
 //! The names that a parcel's files may have. The sender makes hers fit, and the recipient refuses any that does not.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 
 use crate::{MAX_PATHS_BYTES, MOST_ENTRIES};
@@ -10,6 +10,8 @@ pub const MESSAGE: &str = "message.txt";
 /// The folder of all the others.
 pub const FILES: &str = "files";
 const MAX_NAME_BYTES: usize = 255;
+/// A longer name is spread over folders, in parts that leave room for a number.
+const PART_BYTES: usize = 240;
 pub const MAX_PATH_BYTES: usize = 2048;
 pub const TOO_LONG: &str = "its path is too long; pack its folder into an archive";
 
@@ -30,35 +32,64 @@ pub fn name_as_text(name: &OsStr) -> String {
 
 /// The name that an item gives to a file that has this one.
 pub fn as_posted(name: &OsStr) -> String {
-    take(&name_as_text(name), &mut HashSet::new())
+    take(&name_as_text(name), &mut Taken::default()).rsplit('/').next().unwrap_or_default().into()
 }
 
-pub type Take = fn(&str, &mut HashSet<String>) -> String;
+/// The names in one folder.
+#[derive(Default)]
+pub struct Taken {
+    names: HashSet<String>,
+    /// The last number that each stem and ending was given.
+    numbers: HashMap<(String, String), u32>,
+}
+
+pub type Take = fn(&str, &mut Taken) -> String;
 
 /// The plain name that is nearest to this one and not yet `taken`, as `photo (2).jpg` is to `photo.jpg`.
-pub fn take(name: &str, taken: &mut HashSet<String>) -> String {
+///
+/// Nothing is cut off one that is too long. Its start becomes a folder, or several, each ending in `…`.
+pub fn take(name: &str, taken: &mut Taken) -> String {
     let name = name.replace(is_unsafe, "_");
+    let (mut folders, mut rest) = (String::new(), &*name);
+    while rest.len() > MAX_NAME_BYTES {
+        let start;
+        (start, rest) = rest.split_at(rest.floor_char_boundary(PART_BYTES.min(rest.len() / 2)));
+        let folder = format!("{start}…");
+        folders += &(if folders.is_empty() { taken.numbered(&folder, "") } else { folder } + "/");
+    }
+    if !folders.is_empty() {
+        return folders + rest;
+    }
     let (stem, ending) =
         name.split_at(name.rfind('.').filter(|at| *at > 0 && name.len() - at < 16).unwrap_or(name.len()));
-    take_numbered(stem, ending, taken)
+    taken.numbered(stem, ending)
 }
 
 /// A file whose name is taken keeps it in a folder of its own, as `photo.jpg (2)/photo.jpg`. A certificate finds a file by
 /// its name, and could not tell a number that was added from one that was there.
-pub fn take_keeping(name: &str, taken: &mut HashSet<String>) -> String {
-    let own = take(name, &mut HashSet::new());
-    match take_numbered(&own, "", taken) {
+pub fn take_keeping(name: &str, taken: &mut Taken) -> String {
+    let own = take(name, &mut Taken::default());
+    if own.contains('/') {
+        return take(name, taken);
+    }
+    match taken.numbered(&own, "") {
         free if free == own => own,
         folder => format!("{folder}/{own}"),
     }
 }
 
-fn take_numbered(stem: &str, ending: &str, taken: &mut HashSet<String>) -> String {
-    let numbered = |number| {
-        let ending = if number == 1 { ending.to_owned() } else { format!(" ({number}){ending}") };
-        stem[..stem.floor_char_boundary(MAX_NAME_BYTES - ending.len())].to_owned() + &ending
-    };
-    (1..).map(numbered).find(|name| is_plain(name) && taken.insert(name.clone())).expect("the numbers are endless")
+impl Taken {
+    fn numbered(&mut self, stem: &str, ending: &str) -> String {
+        let number = self.numbers.entry((stem.into(), ending.into())).or_default();
+        loop {
+            *number += 1;
+            let ending = if *number == 1 { ending.to_owned() } else { format!(" ({number}){ending}") };
+            let name = stem[..stem.floor_char_boundary(MAX_NAME_BYTES - ending.len())].to_owned() + &ending;
+            if is_plain(&name) && self.names.insert(name.clone()) {
+                return name;
+            }
+        }
+    }
 }
 
 /// The folders that these files need, each after its parent.
@@ -77,4 +108,30 @@ pub fn folders_for<'a>(paths: impl Iterator<Item = &'a str>) -> Option<Vec<&'a s
         (files.len() + folders.len() - 1 <= MOST_ENTRIES).then_some(())?;
     }
     files.is_disjoint(&known).then_some(folders)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_name_keeps_every_letter() {
+        let mut taken = Taken::default();
+        let names = [86, 86, 200, 255].map(|count| format!("{} 2025.doc", "港".repeat(count)));
+        let paths = names.clone().map(|name| format!("{FILES}/{}", take_keeping(&name, &mut taken)));
+        assert!(folders_for(paths.iter().map(String::as_str)).is_some(), "{paths:?}");
+        for (name, path) in names.iter().zip(&paths) {
+            assert_eq!(path.replace(" (2)", "").replace("…/", ""), format!("{FILES}/{name}"));
+            assert!(path.ends_with(&format!("/{}", as_posted(name.as_ref()))));
+        }
+    }
+
+    /// Counting up from 1 for each would take hours.
+    #[test]
+    fn as_many_files_as_an_item_holds_may_have_one_name() {
+        let mut taken = Taken::default();
+        take("mail (3).eml", &mut taken);
+        let last = (0..MOST_ENTRIES).map(|_| take("mail.eml", &mut taken)).fold(String::new(), |_, name| name);
+        assert_eq!(last, format!("mail ({}).eml", MOST_ENTRIES + 1));
+    }
 }

@@ -1,13 +1,12 @@
 //! Finding the files that a sender means.
 
-use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
 use std::path::{Path, PathBuf};
 
 use alibi_base::{BadInput, Home, files, system};
 
-use crate::names::{self, FILES, MAX_PATH_BYTES, name_as_text};
+use crate::names::{self, FILES, MAX_PATH_BYTES, Taken, name_as_text};
 use crate::pack::{Packable, Sealer, too_large};
 use crate::{MAX_FILES_BYTES, MAX_MESSAGE_BYTES, MAX_PATHS_BYTES, MOST_ENTRIES};
 
@@ -79,7 +78,7 @@ impl Sources {
         let message =
             String::from_utf8(message).or(Err(BadInput::new("the message is not UTF-8 text; send it as a file")))?;
         let (mut walk, mut taken) =
-            (Walk { take_file, files: Vec::new(), entries: 0, bytes: 0, paths_bytes: 0 }, HashSet::new());
+            (Walk { take_file, files: Vec::new(), entries: 0, bytes: 0, paths_bytes: 0 }, Taken::default());
         for path in paths {
             let blame = |why| files::blame(path, why);
             let named = if path.file_name().is_some() { path.clone() } else { path.canonicalize().map_err(blame)? };
@@ -98,7 +97,7 @@ impl Sources {
 }
 
 impl Walk {
-    fn name(&mut self, given: &OsStr, about: &Metadata, taken: &mut HashSet<String>) -> String {
+    fn name(&mut self, given: &OsStr, about: &Metadata, taken: &mut Taken) -> String {
         let take = if about.is_dir() { names::take } else { self.take_file };
         let name = take(&name_as_text(given), taken);
         self.entries += name.matches('/').count();
@@ -131,7 +130,7 @@ impl Walk {
     fn add_all_in(&mut self, inside: &str, folder: &Path) -> Result<(), BadInput> {
         let entries =
             fs::read_dir(folder).and_then(|entries| entries.take(MOST_ENTRIES).collect::<Result<Vec<_>, _>>());
-        let (mut entries, mut taken) = (entries.map_err(|why| files::blame(folder, why))?, HashSet::new());
+        let (mut entries, mut taken) = (entries.map_err(|why| files::blame(folder, why))?, Taken::default());
         entries.sort_by_cached_key(fs::DirEntry::file_name);
         entries.iter().try_for_each(|entry| {
             let path = entry.path();

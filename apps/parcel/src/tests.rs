@@ -51,7 +51,11 @@ fn files_as_people_name_them_come_out_whole_for_each_recipient_and_for_nobody_el
         (b"photos/..\\up\n\x1b[2J", "photos/.._up__[2J", b"third"),
         (b"photos/caf\xe8", "photos/caf%E8", b"fourth"),
         (b"photos/caf\xe9", "photos/caf%E9", b"fifth"),
-        (&long, &format!("photos/{}%F.jpg", "%FF".repeat(83)), b"sixth"),
+        (
+            &long,
+            &format!("photos/{0}…/{0}…/{1}%F…/F{2}.jpg", "%FF".repeat(80), "%FF".repeat(45), "%FF".repeat(44)),
+            b"sixth",
+        ),
     ];
     sent.iter().for_each(|(path, _, bytes)| write(folder, OsStr::from_bytes(path), bytes));
     let (sources, mut parcel) = (gather(folder, &["a.txt", "other/a.txt", "photos/deep/.."]).unwrap(), Vec::new());
