@@ -20,7 +20,7 @@ Time still has one use: an open, silent pipe gets a second to close. That can on
 A file counts by reading its first byte in place, since a file under `/proc` has the size 0, and a loop's file is at its end in the last turn.
 
 `--no-input` with no message and no path is refused. Otherwise a blank line in a loop's list would post the rest of that list.
-`ALIBI_NO_INPUT=1` does not refuse that, since it may be set for a whole login.
+At first `ALIBI_NO_INPUT=1` did not refuse that, since it may be set for a whole login. That [was a bug](bugs/no-input-variable-posts-input.md).
 
 **Cost.** Every loop, `ssh` command and program that gives `post` a pipe must add one word, or gets exit 2 before anything is sealed. Two of this repository's scripts needed it.
 `send` keeps its narrower guard against a stray word.

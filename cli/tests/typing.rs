@@ -156,9 +156,11 @@ fn input_that_no_argument_names_is_refused_whoever_gave_it_unless_she_says_that_
     let mut post = network.command(&["post", "--home", "ana", "--story", "harbour", "--later", "photo"]);
     Ran::from(post.stdin(std::os::fd::OwnedFd::from(socket)).output().unwrap()).fails(2, "would not be sent");
     shell("POST --no-input <list").fails(2, "neither a message nor a file");
+    shell("ALIBI_NO_INPUT=1 POST <list").fails(2, "neither a message nor a file");
     assert!(!network.path("ana/outbox").exists());
 
     for script in [
+        "echo news | ALIBI_NO_INPUT=1 POST -m -",
         "echo news | POST",
         "echo news | POST photo -m -",
         "echo news | POST photo /dev/stdin",

@@ -29,14 +29,15 @@ impl InputArgs {
         also_read: &[PathBuf],
         home: &Home,
     ) -> Result<Sources, BadInput> {
+        let is_unmeant = self.no_input || std::env::var_os("ALIBI_NO_INPUT").is_some_and(|value| value == "1");
         let mut bytes = message.unwrap_or_default().as_bytes().to_vec();
-        if message == Some("-") || message.is_none() && paths.is_empty() && !self.no_input {
+        if message == Some("-") || message.is_none() && paths.is_empty() && !is_unmeant {
             bytes.clear();
             stdin().take(MAX_MESSAGE_BYTES as u64 + 1).read_to_end(&mut bytes).map_err(BadInput::new)?;
             if bytes.is_empty() && message.is_some() {
                 return Err(BadInput(format!("standard input: {EMPTY_PIPE}")));
             }
-        } else if !self.no_input && std::env::var_os("ALIBI_NO_INPUT").is_none_or(|value| value != "1") {
+        } else if !is_unmeant {
             let input = Input::look().map_err(BadInput::new)?;
             let is_named = paths.iter().chain(also_read).any(|path| input.is_at(path));
             if !is_named && (input.is_file_with_bytes() || input.is_live_pipe().map_err(BadInput::new)?) {
