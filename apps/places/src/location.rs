@@ -39,7 +39,8 @@ pub fn locate(text: &str) -> Result<Location, BadInput> {
         Err(why) if !text.contains(char::is_alphabetic) || coordinates::is_uri(text) => return Err(why),
         Err(_) => {}
     }
-    let (namesakes, around) = split(text);
+    let cells = text.replace([';', '\t', '，', '、', '،'], ",");
+    let (namesakes, around) = split(&cells);
     let found = namesakes.within(&around);
     // Armenia is also a town in Colombia, and Usa one in Japan.
     if let Some(countries) = meaning(text)
@@ -57,6 +58,9 @@ pub fn locate(text: &str) -> Result<Location, BadInput> {
             "{text:?} is both a province of {country} and a town elsewhere: name a town in the province, or write {}",
             namesakes.choices(&found)
         ))),
+        [city] if namesakes.leaves_out_river(city) => {
+            Err(BadInput(format!("{text:?} may be more than one town: write {} or LAT,LON", namesakes.choices(&found))))
+        }
         [city] => Ok(Location { point: city.point, name: format!("{}, {}", city.name, city.country) }),
         ref several => {
             let choices = namesakes.choices(several);

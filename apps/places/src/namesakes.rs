@@ -111,6 +111,13 @@ impl Namesakes {
         named.find(|&&province| is_far(cities_in(province))).map(|&(country, _)| country)
     }
 
+    /// A town is "upon" its river to tell it from others, which the gazetteer may count as a city's districts.
+    pub fn leaves_out_river(&self, city: &City) -> bool {
+        words(city.name)
+            .strip_prefix(&words(&self.name)[..])
+            .is_some_and(|rest| rest.first().is_some_and(|it| it == "upon"))
+    }
+
     pub fn choices(&self, places: &[&City]) -> String {
         places.iter().take(MOST_SUGGESTIONS).map(|place| spell(place)).collect::<Vec<_>>().join(" or ")
     }

@@ -373,6 +373,8 @@ fn a_town_is_found_by_its_own_peoples_name_and_by_its_province() {
         ("Sydney NSW, Australia", -33.9, 151.2),
         ("Portland OR", 45.5, -122.7),
         ("Paris France", 48.9, 2.3),
+        ("Madrid; ES", 40.4, -3.7),
+        ("Madrid\tES", 40.4, -3.7),
         ("Cape Town South Africa", -33.9, 18.4),
     ] {
         let point = locate(typed).unwrap().point;
@@ -384,6 +386,7 @@ fn a_town_is_found_by_its_own_peoples_name_and_by_its_province() {
 fn a_short_or_foreign_name_that_fits_two_towns_names_both() {
     for (typed, towns) in [
         ("Hull", ["Kingston upon Hull, GB", "Hull, CA"]),
+        ("Kingston, UK", ["Kingston upon Hull, GB", "LAT,LON"]),
         ("Rostov, RU", ["Rostov-on-Don", "Rostov Veliky"]),
         ("Ростов", ["Rostov-on-Don", "Rostov Veliky"]),
         ("Frankfurt, DE", ["am Main", "(Oder)"]),

@@ -131,9 +131,11 @@ impl Advice<'_> {
 }
 
 fn read_sites(path: &Path) -> Result<Vec<Location>, BadInput> {
-    let text = files::read_text(path)?;
-    // A spreadsheet quotes a cell that has a comma.
-    let lines = (1..).zip(text.lines().map(|line| line.trim().trim_matches('"')));
+    let text = files::read_text(path)?.replace("\r\n", "\n");
+    // A spreadsheet quotes a cell that has a comma, and saves the empty cells beside it.
+    let lines = (1..).zip(
+        text.split(['\r', '\n']).map(|line| line.trim_matches(|it: char| it.is_whitespace() || "\",;".contains(it))),
+    );
     let lines = Vec::from_iter(lines.filter(|(_, line)| !line.is_empty() && !line.starts_with('#')));
     if !(1..=Gains::MOST_SITES).contains(&lines.len()) {
         return Err(files::blame(
@@ -206,4 +208,12 @@ mod tests {
         assert_eq!(chosen, [(&*sites[0].name, "landmark", 90), (&*sites[2].name, "bureau", 30)]);
         assert_eq!((refused, rest[0].name, rest[0].volunteers), (127, &*sites[2].name, 7));
     }
+}
+
+#[test]
+fn sites_are_read_as_any_spreadsheet_saves_them() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "Madrid; ES;;\r\"Paris, FR\",\r\n;;\r52.52,13.40\r").unwrap();
+    let sites = read_sites(file.path()).unwrap();
+    assert!(sites.len() == 3 && sites[0].name == "Madrid, ES" && sites[1].name == "Paris, FR", "{sites:?}");
 }

@@ -5,12 +5,16 @@ use std::str::FromStr;
 
 use alibi_base::{BadInput, Hash, Identity, codec};
 use alibi_records::Network;
+use base64::alphabet::URL_SAFE;
+use base64::engine::general_purpose::{GeneralPurpose, NO_PAD};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 
 use crate::{Contacts, MixedContacts};
 
 const PREFIX: &str = "alibi1-";
 const CHECK_BYTES: usize = 4;
+/// In bytes. Each length up to this is tried.
+const LONGEST_AMONG_WORDS: usize = 16 << 10;
 /// The check covers the format, and so tells it. An invitation with [`MixedContacts`] has none.
 const FORMAT: &[u8] = b"2";
 
@@ -31,6 +35,16 @@ impl Invitation {
     pub fn identity(&self) -> Identity {
         Identity::from_seed(self.seed)
     }
+
+    fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (body, sum) = bytes.split_last_chunk()?;
+        if *sum == check(FORMAT, body) {
+            let ((seed, network), rest) = codec::decode_prefix(body).ok()?;
+            return Some(Self { seed, network, contacts: Contacts::from_bytes(rest)? });
+        }
+        let (seed, network, mixed): (_, _, MixedContacts) = codec::decode(body).ok()?;
+        (*sum == check(b"", body)).then(|| Self { seed, network, contacts: mixed.into() })
+    }
 }
 
 fn check(format: &[u8], body: &[u8]) -> [u8; CHECK_BYTES] {
@@ -48,19 +62,18 @@ impl fmt::Display for Invitation {
 impl FromStr for Invitation {
     type Err = BadInput;
 
-    /// All but its own alphabet is ignored, since mail programs fold, quote and bracket long lines.
+    /// All but its own alphabet is ignored, since mail programs fold, quote and bracket long lines. So are the words around it.
     fn from_str(text: &str) -> Result<Self, BadInput> {
         let text: String = text.chars().filter(|c| c.is_ascii_alphanumeric() || "-_".contains(*c)).collect();
-        let encoded = text.strip_prefix(PREFIX).ok_or(BadInput(format!("an invitation starts with {PREFIX}")))?;
-        let bytes = BASE64_URL_SAFE_NO_PAD.decode(encoded).unwrap_or_default();
-        let invitation = bytes.split_last_chunk().and_then(|(body, sum)| {
-            if *sum == check(FORMAT, body) {
-                let ((seed, network), rest) = codec::decode_prefix(body).ok()?;
-                return Some(Self { seed, network, contacts: Contacts::from_bytes(rest)? });
-            }
-            let (seed, network, mixed): (_, _, MixedContacts) = codec::decode(body).ok()?;
-            (*sum == check(b"", body)).then(|| Self { seed, network, contacts: mixed.into() })
-        });
+        let (_, encoded) = text.split_once(PREFIX).ok_or(BadInput(format!("an invitation starts with {PREFIX}")))?;
+        if encoded.contains(PREFIX) {
+            return Err(BadInput::new("that is more than one invitation; copy only your own"));
+        }
+        // Later words may end anywhere in a byte, and only the check shows where they begin.
+        let lenient = GeneralPurpose::new(&URL_SAFE, NO_PAD.with_decode_allow_trailing_bits(true));
+        let bytes = lenient.decode(&encoded[..encoded.len() - usize::from(encoded.len() % 4 == 1)]).unwrap_or_default();
+        let mut ends = [bytes.len()].into_iter().chain(0..bytes.len().min(LONGEST_AMONG_WORDS));
+        let invitation = ends.find_map(|end| Self::from_bytes(&bytes[..end]));
         invitation.ok_or_else(|| BadInput::new("the invitation is cut short or damaged; copy all of it"))
     }
 }
@@ -129,6 +142,11 @@ mod tests {
         let text = invitation.to_string();
         let folded = format!("\u{feff}> <{}\r\n> {}>.\n", &text[..40], &text[40..]);
         assert!(folded.parse::<Invitation>().is_ok_and(|read| read == invitation));
+        for after in (0..9).map(|end| &"xyz\n\nSent from my phone"[..end]) {
+            assert!(format!("Hello Ana,\n{text}{after}").parse::<Invitation>().is_ok_and(|read| read == invitation));
+            assert!(format!("{}\n{after}", &text[..text.len() - 3]).parse::<Invitation>().is_err());
+        }
+        assert!(text.repeat(2).parse::<Invitation>().is_err_and(|why| why.0.contains("more than one")));
         assert!((0..text.len()).all(|cut| text[..cut].parse::<Invitation>().is_err()));
     }
 }

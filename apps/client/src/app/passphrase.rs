@@ -47,6 +47,12 @@ pub fn set(home: &Home, key: &Identity, passphrase: Option<&str>) -> anyhow::Res
                 format!("a passphrase needs {LEAST_CHARACTERS} characters or more; five random words make a good one");
             return Err(BadInput(advice).into());
         }
+        if passphrase.contains(char::is_control) {
+            return Err(BadInput::new(
+                "a passphrase may have no tab or other control character, which no prompt takes",
+            )
+            .into());
+        }
         let mut sealer = scrypt::Recipient::new(normal(passphrase));
         sealer.set_work_factor(WORK_FACTOR);
         bytes = age::encrypt(&sealer, &bytes)?;
@@ -111,6 +117,7 @@ mod tests {
         let (folder, key, words) = (tempfile::tempdir().unwrap(), Identity::generate(), "five random words go here");
         let home = Home::new(folder.path());
         key.write(&home.identity_path()).unwrap();
+        assert!(set(&home, &key, Some(&words.replace(' ', "\t"))).is_err() && !is_locked(&home));
         set(&home, &key, Some(words)).unwrap();
         let draft = home.identity_path().with_extension("new");
         fs::write(&draft, key.key_file()).unwrap();
