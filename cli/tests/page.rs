@@ -113,6 +113,11 @@ fn the_page_shows_each_receipt_loads_nothing_and_keeps_text_as_text() {
     browser.pick("story", "Any");
     browser.pick("verdict", "Any");
     assert_eq!(browser.eval(LABELS_THAT_OVERLAP), json!([]));
+    let all = browser.content("totals");
+    for (words, totals) in [("PARÍS", &*all), ("parı\u{301}sa", "0 Proved, 0 Unproved. Reporters: 0."), ("", &all)] {
+        browser.fill("[name=text]", words);
+        assert_eq!(browser.content("totals"), totals, "{words}");
+    }
     browser.pick("story", HOSTILE_STORY);
     assert!(browser.content("totals").starts_with(&format!("{hostile} Proved")), "both spellings are one story");
     assert_eq!(browser.eval("[...document.forms[0].story].filter((it) => it.text.includes('img')).length"), 1);

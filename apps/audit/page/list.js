@@ -21,10 +21,40 @@ const verdictOf = (receipt) => (receipt.reason ? "Unproved" : receipt.outcome ==
 const totals = (proved, disowned, all, reporters) =>
   `${figure(proved)} Proved, ${figure(all - proved - disowned)} Unproved${disowned ? `, ${figure(disowned)} disowned` : ""}. Reporters: ${figure(reporters)}.`;
 
+/**
+ * Tells whether a text has these words. This page has no program behind it, so the browser's collation does the folding.
+ * @param {string} words
+ * @returns {(text: string) => boolean}
+ */
+function finder(words) {
+  const { compare } = new Intl.Collator("en", { sensitivity: "base", ignorePunctuation: true });
+  /** @type {Map<string, boolean>} */
+  const known = new Map();
+  /** @type {(text: string) => string} */
+  const plain = (text) => text.normalize("NFD").toUpperCase().replace(/[يى]/g, "ی").replaceAll("ك", "ک");
+  const sought = plain(words);
+  /** A longer part sorts later, so the search from each start ends once it has passed the words. @param {string[]} letters */
+  const isIn = (letters) => letters.some((_, start) => {
+    for (let [part, end] = ["", start]; end < letters.length; ) {
+      const order = compare((part += letters[end++]), sought);
+      if (order >= 0 || compare(`${part}\uffff`, sought) < 0) return order === 0;
+    }
+    return false;
+  });
+  return (text) => {
+    if (text.toLowerCase().includes(words)) return true;
+    // Collation is slow, and most names need none.
+    if (/^[ -~]*$/.test(text + words)) return false;
+    if (!known.has(text)) known.set(text, isIn([...plain(text)]));
+    return Boolean(known.get(text));
+  };
+}
+
 function filter() {
   const { verdict, story, from, to, text } = /** @type {Record<string, string>} */ (Object.fromEntries(new FormData(filters)));
   const words = text.trim().toLowerCase();
-  const named = new Set(data.circuits.filter((circuit) => `${circuit.reporter} ${circuit.bureau} ${circuit.policy}`.toLowerCase().includes(words)));
+  const has = finder(words);
+  const named = new Set(data.circuits.filter((circuit) => has(`${circuit.reporter} ${circuit.bureau} ${circuit.policy}`)));
   list.matching = receipts.filter((receipt) =>
     (!verdict || [verdictOf(receipt), receipt.outcome, receipt.shifted && SHIFT].includes(verdict)) &&
     (!story || receipt.circuit.story_key === stories[Number(story)]) &&

@@ -31,7 +31,8 @@ function gather() {
   const [file, network, disowned, permit_from] = ["file", "network", "disowned", "permit"].map((id) => picked(id).map(add)[0]);
   const asked = {
     file: file ?? inFolder.find((path) => /^[^/]*\/certificate\.json$/.test(path)) ?? (inFolder.length ? "certificate.json" : null),
-    item_files: [...inFolder.filter((path) => /^[^/]*\/(message\.txt$|files\/)/.test(path)), ...picked("files").map(add)],
+    in_folder: inFolder,
+    item_files: picked("files").map((file, number) => [add(file), byId(`as-${number}`)?.value || null]),
     network,
     disowned,
     permit_from,
@@ -40,6 +41,8 @@ function gather() {
     cosigners_needed: byId("needed").valueAsNumber || null,
     trust_retired: byId("retired").checked,
   };
+  // The program looks for it beside the certificate.
+  picked("listing").forEach((listing) => files.set("./files.json", listing));
   return asked.file && (network || asked.fingerprint) ? files.set("", new Blob([JSON.stringify(asked)])) : null;
 }
 
@@ -79,10 +82,34 @@ function check() {
   own.postMessage({ program, files });
 }
 
+/** Gives each loose file a field for its path in the item. */
+function offerPaths() {
+  byId("listed-as").replaceChildren(...picked("files").map((file, number) => {
+    const label = document.createElement("label");
+    const field = Object.assign(document.createElement("input"), { id: `as-${number}`, placeholder: "files/photo.jpg" });
+    label.append(`If its name leaves doubt, the item's path for ${JSON.stringify(file.name)} (--as) `, field);
+    return label;
+  }));
+}
+
+/** A browser refuses to read a file that has changed since it was picked. @param {Blob} file */
+const isAsPicked = (file) => (file.size ? file.slice(0, 1) : file).arrayBuffer().then((bytes) => file.size > 0 || !bytes.byteLength, () => false);
+
+/** She may have edited a file while she was in another window. */
+async function checkIfEdited() {
+  for (const file of gather()?.values() ?? []) if (!(await isAsPicked(file))) return check();
+}
+
 // A folder brings its own certificate.
 byId("folder").addEventListener("change", () => (byId("file").value = ""));
 byId("file").addEventListener("change", () => (byId("folder").value = ""));
-byId("form").addEventListener("change", check);
+byId("files").addEventListener("change", offerPaths);
+// A field tells of a change only once she has left it. A chooser in which she picks the same file again tells of a cancel.
+for (const kind of ["input", "change", "cancel"]) {
+  byId("form").addEventListener(kind, ({ target }) => (kind === "input") !== (/** @type {HTMLInputElement} */ (target).type === "file") && check());
+}
 byId("form").addEventListener("submit", (event) => event.preventDefault());
-byId("form").addEventListener("reset", () => setTimeout(check));
+byId("form").addEventListener("reset", () => setTimeout(() => (offerPaths(), check())));
+addEventListener("focus", checkIfEdited);
+offerPaths();
 check();

@@ -9,15 +9,23 @@ use alibi_parcel::{FILES, MESSAGE, Renamed, as_posted};
 use alibi_protocol::upload::measure;
 use alibi_records::receipts::{Content, Cosigners};
 use alibi_records::{Disowned, Network};
+use alibi_text::{caseless, nearest};
 use alibi_verify::{Certificate, Contents, Found, Listing, Measure};
 
+use crate::places::Places;
 use crate::{Files, Finding, NO_LIST, NOT_TRUSTED, checked_against, text_of};
 
-/// A file that must be one of the item's.
+/// What a desk writes beside an item's files.
+const NOTES: [&str; 5] =
+    [Certificate::FILE, "certificate-without-name.json", Listing::FILE, Renamed::FILE, "item.json"];
+
+/// A file to check against the item.
 pub struct Given {
     pub path: PathBuf,
     /// Its path in the item, if the user has said.
     pub listed_as: Option<String>,
+    /// Whether the user says that it is the item's. Otherwise it only lies in the item's folder, and may be a stray.
+    pub is_claimed: bool,
 }
 
 pub struct Item<'a, F> {
@@ -40,7 +48,7 @@ pub fn verify(
         return Err(BadInput::new("the list of disowned anchors is not this network's").into());
     }
     let read = |Given { path, .. }: &Given| picked.open(path).and_then(measure).map_err(|why| files::blame(path, why));
-    let measured = given.iter().map(read).collect::<Result<Vec<_>, _>>()?;
+    let measured = given.iter().map(|it| it.is_claimed.then(|| read(it)).transpose()).collect::<Result<Vec<_>, _>>()?;
     let finding = |passes, caveat| Finding { passes, caveat, network: Some(network.clone()) };
     let certified = match certificate.check(network, disowned).and_then(|it| it.require(cosigners)) {
         Ok(certified) => certified,
@@ -71,9 +79,18 @@ pub fn verify(
         Some(Err(why)) => passes = writeln!(out, "Each file FAILS: {why}.").map(|()| false)?,
         Some(Ok(contents)) => {
             let mut unseen = BTreeSet::from_iter(contents.iter().map(|it| &*it.path));
+            let (places, mut strays) = (Places::of(&contents, &renamed), Vec::new());
             for (given, file) in given.iter().zip(measured) {
-                let path = given.path.display();
-                match given.find(&contents, file, place_in(picked, folder, &given.path), &renamed) {
+                let (path, below) = (given.path.display(), picked.path_below(folder, &given.path));
+                let meant = below.iter().find(|place| is_an_items(place)).map(|place| places.meant_by(place));
+                if !given.is_claimed && meant.is_none_or(<[_]>::is_empty) {
+                    if !below.iter().any(|place| NOTES.iter().any(|note| place == Path::new(note))) {
+                        writeln!(out, "{path:?} is NOT the item's, and the certificate says nothing of it.")?;
+                        strays.push(below.first().unwrap_or(&given.path).clone());
+                    }
+                    continue;
+                }
+                match given.find(&contents, file.map_or_else(|| read(given), Ok)?, meant) {
                     Ok(Found::Is(listed)) => {
                         unseen.remove(listed);
                         writeln!(out, "{path} is the item's {listed:?}.")?
@@ -91,8 +108,9 @@ pub fn verify(
                 }
             }
             let all = contents.iter().count();
-            caveat =
+            let lack =
                 (!unseen.is_empty()).then(|| format!("Only {} of its {all} files were checked.", all - unseen.len()));
+            caveat = lack.into_iter().chain(name_strays(&strays)).reduce(|one, other| format!("{one} {other}"));
         }
     }
     doubts.iter().try_for_each(|doubt| writeln!(out, "{doubt}"))?;
@@ -106,35 +124,35 @@ pub fn verify(
     }
 }
 
+fn name_strays(strays: &[PathBuf]) -> Option<String> {
+    const MOST_NAMED: usize = 5;
+    let named = Vec::from_iter(strays.iter().take(MOST_NAMED).map(|path| format!("{path:?}"))).join(", ");
+    let more = strays.get(MOST_NAMED..).filter(|rest| !rest.is_empty()).map(|rest| format!(" and {} more", rest.len()));
+    (!strays.is_empty())
+        .then(|| format!("The folder also has what is NOT the item's: {named}{}.", more.unwrap_or_default()))
+}
+
 impl Given {
-    fn find<'a>(
-        &self,
-        contents: &'a Contents,
-        file: Measure,
-        place: Option<PathBuf>,
-        renamed: &Renamed,
-    ) -> Result<Found<'a>, String> {
-        match (&self.listed_as, place) {
-            (Some(listed), _) if contents.iter().all(|it| it.path != *listed) => {
-                Err(format!("the item has no {listed:?}; its paths are {MESSAGE} and those that begin with {FILES}/"))
+    /// `meant` has the paths that belong at its place, if it lies where an item keeps its files.
+    fn find<'a>(&self, contents: &'a Contents, file: Measure, meant: Option<&[&str]>) -> Result<Found<'a>, String> {
+        match (&self.listed_as, meant) {
+            (Some(listed), _) if contents.iter().any(|it| it.path == *listed) => Ok(contents.at(listed, file)),
+            (Some(listed), _) => {
+                match &nearest(listed, contents.iter().map(|it| &*it.path), |it| it, &[caseless])[..] {
+                    [] => Err(format!(
+                        "the item has no {listed:?}; its paths are {MESSAGE} and those that begin with {FILES}/"
+                    )),
+                    paths => Ok(contents.among(paths, file)),
+                }
             }
-            (Some(listed), _) => Ok(contents.at(listed, file)),
-            (None, Some(place)) => {
-                let paths = || contents.iter().map(|it| &it.path);
-                // That list is not signed, so it cannot give away a file's own place.
-                let own = paths().find(|path| place == Path::new(path));
-                let listed = own.or_else(|| paths().find(|path| place == Path::new(&renamed.place_of(path))));
-                Ok(listed.map_or(Found::Not, |listed| contents.at(listed, file)))
-            }
+            (None, Some(paths)) => Ok(contents.among(paths, file)),
             (None, None) => Ok(contents.named(as_posted(self.path.file_name().unwrap_or_default()).as_ref(), file)),
         }
     }
 }
 
-/// Its path from a certificate's folder, if it lies where an item keeps its files.
-fn place_in(picked: &impl Files, folder: &Path, path: &Path) -> Option<PathBuf> {
-    picked.path_below(folder, path).into_iter().find(|place| {
-        let is_an_items = place == Path::new(MESSAGE) || place.parent().is_some_and(|it| it.starts_with(FILES));
-        is_an_items && place.iter().all(|part| part != "..")
-    })
+/// Whether an item keeps its files at this path from its folder.
+fn is_an_items(place: &Path) -> bool {
+    let starts_with = |name| place.iter().next().is_some_and(|first| first.eq_ignore_ascii_case(name));
+    starts_with(if place.iter().count() == 1 { MESSAGE } else { FILES }) && place.iter().all(|part| part != "..")
 }

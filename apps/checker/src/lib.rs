@@ -5,6 +5,7 @@
 mod certificate;
 #[cfg(target_family = "wasm")]
 mod page;
+mod places;
 
 use std::io::{self, BufReader, Read, Write};
 use std::path::{Path, PathBuf};

@@ -25,7 +25,9 @@ unsafe extern "C" {
 #[derive(Deserialize)]
 struct Asked {
     file: PathBuf,
-    item_files: Vec<PathBuf>,
+    in_folder: Vec<PathBuf>,
+    /// Each with its path in the item, if the user has said.
+    item_files: Vec<(PathBuf, Option<String>)>,
     network: Option<PathBuf>,
     fingerprint: String,
     permit_from: Option<PathBuf>,
@@ -68,9 +70,11 @@ impl Asked {
         let unread = |_| BadInput::new("a fingerprint has 64 digits and letters");
         let fingerprint = (!fingerprint.is_empty()).then(|| fingerprint.parse::<Hash>()).transpose().map_err(unread)?;
         let keys = cosigners.iter().map(|key| key.parse().map_err(BadInput::new)).collect::<Result<_, _>>()?;
+        let found = self.in_folder.into_iter().map(|path| Given { path, listed_as: None, is_claimed: false });
+        let claimed = item_files.into_iter().map(|(path, listed_as)| Given { path, listed_as, is_claimed: true });
         Ok(Request {
             file,
-            given: item_files.into_iter().map(|path| Given { path, listed_as: None }).collect(),
+            given: found.chain(claimed).collect(),
             network,
             fingerprint,
             permit_from,

@@ -175,7 +175,8 @@ function drawThread(item, { before, replies, after, items }) {
 /** @param {Letter} letter */
 function drawLetter({ id, answers, written_ms, was_stored, words }) {
   const did = !answers ? "You wrote" : answers === opened() ? "You replied" : `You answered ${answers.slice(0, 6)}`;
-  const forget = () => confirm("Destroy your copy of these words? The reporter still gets them.") && attempt(() => call("remove", id));
+  const fate = was_stored ? "The reporter still gets them." : "It was not sent, unless a bureau’s answer was lost, and the desk will not send it.";
+  const forget = () => confirm(`Destroy your copy of ${was_stored ? "these words" : "this reply"}? ${fate}`) && attempt(() => call("forget", [id, was_stored]));
   return el("div", { className: "mine" },
     el("p", { className: "row quiet" }, el("span", { className: "grow" }, `${did} on ${when(written_ms)}`, !words && ". The words are not kept."),
       words && el("button", { className: "plain", onclick: forget }, "Remove")),

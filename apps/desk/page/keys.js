@@ -58,7 +58,7 @@ function meaning({ key, target, ctrlKey, metaKey, altKey, repeat }) {
   if (target === part("reply") && key === "Enter" && (ctrlKey || metaKey)) return repeat ? () => {} : press("#send");
   if (ctrlKey || metaKey || altKey) return null;
   if (target === part("search") && ["Enter", "ArrowDown", "Escape"].includes(key)) return leaveSearch;
-  if (target instanceof Element && target.matches("input, textarea, select")) return key === "Escape" ? back : null;
+  if (target instanceof Element && target.matches("input, textarea, select, #answer *")) return key === "Escape" ? back : null;
   if (target instanceof Node && part("items").contains(target)) key = { ArrowDown: "j", ArrowUp: "k" }[key] ?? key;
   return Object.hasOwn(KEYS, key) && (!repeat || "jk".includes(key)) ? KEYS[key] : null;
 }

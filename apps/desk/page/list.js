@@ -3,6 +3,7 @@
 import { badge, byId, call, chip, count, el, oneAtATime, redraw } from "../../web/page/web.js";
 import { open, opened } from "./item.js";
 import { attempt } from "./keys.js";
+import { hasFailed } from "./reply.js";
 import { drawRow } from "./rows.js";
 
 /**
@@ -46,7 +47,7 @@ export const relist = oneAtATime(() => attempt(async () => {
 /** @param {Rows} rows */
 function draw({ items: rows, matching, skipped, unread, unanswered, stories }) {
   const hadFocus = items.contains(document.activeElement) && /** @type {HTMLButtonElement} */ (document.activeElement).value;
-  redraw(items, rows, (row) => drawRow(row, () => open(row, true)));
+  redraw(items, rows.map((row) => ({ ...row, has_unsent: row.has_unsent || hasFailed(row) })), (row) => drawRow(row, () => open(row, true)));
   showCurrent();
   if (hadFocus) rowOf(hadFocus)?.focus({ preventScroll: true });
   part("unread").textContent = unread.toLocaleString("en");
@@ -88,7 +89,7 @@ export function neighbourOf(id) {
 async function turn(way) {
   const last = shown?.rows.items.at(-1);
   if (way < 0) pages.pop();
-  else if (last) pages.push([last.written_ms, last.id]);
+  else if (last) pages.push([last.placed_ms, last.id]);
   newer.disabled = older.disabled = true;
   await relist();
   items.scrollTop = 0;

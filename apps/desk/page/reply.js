@@ -1,10 +1,11 @@
 // Her replies, while she writes and sends them.
 
-import { Unanswered, byId, call, chip, isAsPicked, isReadable, keepDrafts, size, when } from "../../web/page/web.js";
+import { Unanswered, byId, call, chip, el, isAsPicked, isReadable, keepDrafts, size, when } from "../../web/page/web.js";
+import { relist } from "./list.js";
 
 /**
  * @import { Item } from "./rows.js"
- * @typedef {{item: Item, isFirst: boolean, message: string, files: File[], isSending: boolean, mayHaveGone: boolean, tone: string, note: string}} Draft
+ * @typedef {{item: Item, isFirst: boolean, message: string, files: File[], isSending: boolean, mayHaveGone: boolean, hasFailed: boolean, tone: string, note: string}} Draft
  * @typedef {{id: string, bureau: string, had_arrived: boolean}} Replied
  */
 
@@ -20,13 +21,15 @@ let shown;
 /** @type {(item: Item, isFirst: boolean) => void} */
 export function showDraft(item, isFirst) {
   const key = isFirst ? `${item.sender_key} ${item.story}` : item.id;
-  shown = drafts.get(key) ?? { item, isFirst, message: "", files: [], isSending: false, mayHaveGone: false, tone: "", note: "" };
+  shown = drafts.get(key) ?? { item, isFirst, message: "", files: [], isSending: false, mayHaveGone: false, hasFailed: false, tone: "", note: "" };
   drafts.set(key, shown);
   byId("reply-label", HTMLElement).textContent = `Your ${isFirst ? "letter" : "reply"}, which only this reporter can read`;
   draw();
 }
 
 export const hasDraft = (/** @type {Item} */ item) => [drafts.get(item.id)].some((draft) => draft && isWritten(draft));
+/** The program knows only of the replies that it has sealed. */
+export const hasFailed = (/** @type {Item} */ item) => [...drafts.values()].some((draft) => draft.item.id === item.id && draft.hasFailed && isWritten(draft));
 export const dropDraft = (/** @type {Item} */ item) => drafts.delete(item.id);
 
 /** @type {(draft: Draft, changes: Partial<Draft>) => void} */
@@ -37,10 +40,11 @@ function change(draft, changes) {
 
 function draw() {
   const draft = /** @type {Draft} */ (shown);
-  const remove = (/** @type {File} */ file) => draft.isSending || change(draft, { files: draft.files.filter((it) => it !== file) });
-  reply.value = draft.message;
+  const remove = (/** @type {File} */ file) => draft.isSending || (change(draft, { files: draft.files.filter((it) => it !== file) }), reply.focus());
+  if (reply.value !== draft.message) reply.value = draft.message;
   byId("attached", HTMLElement).replaceChildren(...draft.files.map((file) => chip(`${file.name} · ${size(file.size)}`, () => remove(file))));
-  byId("answer", HTMLFieldSetElement).disabled = draft.isSending;
+  // The box is never disabled: it would lose the focus, and what she types next would work the page's keys.
+  for (const id of ["pick", "send"]) byId(id, HTMLButtonElement).disabled = draft.isSending;
   Object.assign(byId("sent", HTMLElement), { className: `notice ${draft.tone}`, textContent: draft.note });
 }
 
@@ -58,13 +62,14 @@ async function add(draft, picked) {
 
 /** @param {Draft} draft @returns {Promise<Replied>} */
 async function send(draft) {
+  const { message } = draft;
   const checkFiles = async () => {
     for (const file of draft.files) {
       if (!(await isSound(file))) throw new Error(`an attachment has changed since you picked it, or cannot be read. Pick “${file.name}” again`);
     }
   };
   await checkFiles();
-  const head = JSON.stringify({ message: draft.message, files: draft.files.map((file) => [file.name, file.size]), told });
+  const head = JSON.stringify({ message, files: draft.files.map((file) => [file.name, file.size]), told });
   draft.mayHaveGone = true;
   return call(`items/${draft.item.id}/${draft.isFirst ? "write" : "reply"}`, new Blob([head, "\n", ...draft.files])).catch(async (why) => {
     if (!(why instanceof Unanswered)) throw why;
@@ -73,29 +78,48 @@ async function send(draft) {
   });
 }
 
-/** @param {Replied} replied */
-function stored({ id, bureau, had_arrived }) {
+/** What she has typed since she sent those words stays. @type {(replied: Replied, sent: string, now: string) => Partial<Draft>} */
+function stored({ id, bureau, had_arrived }, sent, now) {
   told.push(id);
   const once = had_arrived ? " Your earlier try had arrived, and she gets it once." : "";
-  return { message: "", files: [], mayHaveGone: false, tone: "good", note: `Your reply is sealed, and stored at ${bureau} for the reporter to fetch.${once}` };
+  const message = now.startsWith(sent) ? now.slice(sent.length) : now;
+  const note = `Your reply is sealed, and stored at ${bureau} for the reporter to fetch.${once}${message && " What you have written since is not sent yet."}`;
+  return { message, files: [], mayHaveGone: false, hasFailed: false, tone: "good", note };
 }
 
 const isWritten = (/** @type {Draft} */ draft) => draft.message !== "" || draft.files.length > 0;
 
-reply.oninput = () => shown && (shown.message = reply.value);
+reply.oninput = () => {
+  if (!shown) return;
+  shown.message = reply.value;
+  if (shown.hasFailed && !isWritten(shown)) {
+    shown.hasFailed = false;
+    relist();
+  }
+};
 byId("pick", HTMLElement).onclick = () => attach.click();
 attach.onchange = () => {
   if (shown) add(shown, [...(attach.files ?? [])]);
   // Otherwise a browser does not tell of the same file being picked again.
   attach.value = "";
+  reply.focus();
 };
 byId("send", HTMLElement).onclick = async () => {
   const draft = shown;
   if (!draft || draft.isSending || !isWritten(draft)) return;
+  reply.focus();
+  byId("failure", HTMLElement).replaceChildren();
   change(draft, { isSending: true, tone: "", note: "Sealing and sending…" });
-  const outcome = await send(draft).then(stored, (why) => ({ tone: "bad", note: `Not confirmed: ${why.message}.` }));
+  const sent = draft.message;
+  const outcome = await send(draft).then(
+    (replied) => stored(replied, sent, draft.message),
+    (why) => ({ hasFailed: true, tone: "bad", note: `Not confirmed: ${why.message}.` }));
   change(draft, { ...outcome, isSending: false });
-  if (draft === shown && outcome.tone === "bad" && document.activeElement === document.body) reply.focus();
+  if (!reply.isConnected) return;
+  if (draft.hasFailed && draft !== shown) {
+    byId("failure", HTMLElement).replaceChildren("Your words to ", el("bdi", {}, draft.item.sender), " were not confirmed. Open them, and send them again.");
+  }
+  relist();
 };
 window.onbeforeunload = (event) => {
   if ([...drafts.values()].some(isWritten)) event.preventDefault();

@@ -5,8 +5,8 @@ import { badge, count, el, size, verdict, when } from "../../web/page/web.js";
 /**
  * @typedef {{unproved: number, unclosed: number, missing: number, is_partial: boolean}} Attempts
  * @typedef {{id: string, story: string, sender: string, sender_key: string, bureau: string, written_ms: number, files: number, files_bytes: number}} Item
- * @typedef {Item & {facts: {content: string, speed: string, waived: import("../../web/page/web.js").Waiver | null, attempts: Attempts} | null, flaw: string | null, preview: string,
- *   is_read: boolean, is_unanswered: boolean, has_replied: boolean, answered_by: string[], is_done: boolean}} Row
+ * @typedef {Item & {facts: {content: string, speed: string, waived: import("../../web/page/web.js").Waiver | null, attempts: Attempts} | null, flaw: string | null, preview: string, placed_ms: number,
+ *   is_read: boolean, is_unanswered: boolean, has_replied: boolean, has_unsent: boolean, answered_by: string[], is_done: boolean}} Row
  */
 
 /** Both facts about an item. A list leaves out a count of none. @type {(row: Row, isBrief?: boolean) => HTMLElement[]} */
@@ -40,5 +40,6 @@ export function drawRow(row, open) {
     el("span", { className: "row" },
       ...factsOf(row, true),
       row.files > 0 && badge("", `${count(row.files, "file")}, ${size(row.files_bytes)}`),
+      row.has_unsent && badge("bad", "Reply not confirmed"),
       answerers.length > 0 ? badge("answer text", `Answered by ${answerers.join(", ")}`) : row.is_done && badge("answer", "Done")));
 }

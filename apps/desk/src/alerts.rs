@@ -128,6 +128,10 @@ impl Sighting<'_> {
 
     fn alert(self, id: Hash, cause: Cause, round_trips: Range<u64>, words: String) -> Alert {
         let Self { context, day, sender, seen_ms, is_live } = self;
+        let words = match context.policy.asks_nothing() {
+            false => words,
+            true => words + ". She had waived all of her policy, so her program does not stop for that",
+        };
         Alert {
             id,
             event: None,

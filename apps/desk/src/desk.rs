@@ -56,6 +56,9 @@ pub(crate) struct Record {
     pub item: Item,
     pub mailbox: Shelf,
     pub fetched: Shelf,
+    /// When the fetch that first brought it began. Releases up to 0.9.0 kept none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fetched_ms: Option<u64>,
 }
 
 pub(crate) struct Connection {

@@ -63,6 +63,7 @@ pub struct Taker {
     under_way: Option<(UnderWay, Instant)>,
     downloads: Arc<Semaphore>,
     entitlement: Arc<Entitlement>,
+    began_ms: u64,
 }
 
 impl Taker {
@@ -70,7 +71,8 @@ impl Taker {
         let under_way = under_way.map(|it| (it, Instant::now() + LONG));
         let (downloads, entitlement) =
             (Semaphore::new(DOWNLOADS_AT_ONCE).into(), Entitlement::new(shards.clone()).into());
-        Self { desk: desk.clone(), out: out.into(), under_way, downloads, entitlement }
+        let began_ms = crate::watch::unix_ms(std::time::SystemTime::now());
+        Self { desk: desk.clone(), out: out.into(), under_way, downloads, entitlement, began_ms }
     }
 
     fn lock_name(&self, of: impl Display) -> anyhow::Result<String> {
@@ -180,7 +182,9 @@ impl Taker {
             files_bytes: contents.files_bytes(),
             editors: masthead.editors.iter().map(|card| card.name.clone()).collect(),
         };
-        let (record, is_new) = (Record { item, mailbox: heading.mailbox, fetched: heading.fetched }, self.lacks(id));
+        let fetched_ms = self.desk.record(id).map_or(Some(self.began_ms), |earlier| earlier.fetched_ms);
+        let record = Record { item, mailbox: heading.mailbox, fetched: heading.fetched, fetched_ms };
+        let is_new = self.lacks(id);
         if is_new {
             let draft = Draft::begin_in(&self.out).with_context(|| self.out.display().to_string())?;
             let listing = Listing { statement: contents.statement.clone(), files: contents.listed.clone() };

@@ -16,7 +16,6 @@ mod plane;
 mod policy;
 mod surroundings;
 
-use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
 pub use cities::{City, cities, villages};
@@ -33,14 +32,9 @@ fn fold(name: &str) -> String {
 /// The words of a name, without case or accents. Each keeps its script, since `舞鶴` in Latin letters is another town.
 fn words(name: &str) -> Vec<String> {
     let mut plain = String::with_capacity(name.len());
-    for c in name.nfkd().flat_map(char::to_lowercase) {
+    for c in alibi_text::fold(name).chars() {
         match c {
             '&' => plain.push_str(" and "),
-            // Keyboards differ in which form of these letters they give.
-            'ي' | 'ى' => plain.push('ی'),
-            'ك' => plain.push('ک'),
-            'ς' => plain.push('σ'),
-            '\u{300}'..='\u{36f}' => {}
             _ if c.is_ascii() || is_of_another_script(c) => plain.push(c),
             _ => plain.push_str(deunicode::deunicode_char(c).unwrap_or("?")),
         }

@@ -1,10 +1,11 @@
 //! Which of an item's files a file is. Nothing is guessed: where a name could mean several, the user must say which.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
-use std::path::Path;
 
 use alibi_base::Hash;
 use alibi_records::item::Listed;
+use alibi_text::{caseless, nearest};
 
 /// The files that a certificate's sender signed.
 pub struct Contents(pub(crate) Vec<Listed>);
@@ -32,14 +33,22 @@ impl Contents {
 
     /// For a file of which only its name is known. It must equal all that have its name, or if none has, any that is not empty.
     pub fn named(&self, name: &OsStr, file: Measure) -> Found<'_> {
-        let has_name = |path: &str| Path::new(path).file_name() == Some(name);
-        let mut namesakes = self.iter().filter(|listed| has_name(&listed.path)).peekable();
-        let is_clear = match namesakes.peek() {
-            Some(_) => namesakes.all(|listed| (listed.size, listed.sha256) == file),
-            None => file.0 > 0,
-        };
-        let nearest = self.alike(file).min_by_key(|path| !has_name(path));
-        nearest.map_or(Found::Not, if is_clear { Found::Is } else { Found::Perhaps })
+        let name = name.to_string_lossy();
+        let namesakes = nearest(&name, self.iter(), |it| it.path.rsplit('/').next().unwrap_or_default(), &[caseless]);
+        match self.among(&Vec::from_iter(namesakes.iter().map(|it| &*it.path)), file) {
+            Found::Not => {
+                let is_clear = namesakes.is_empty() && file.0 > 0;
+                self.alike(file).next().map_or(Found::Not, if is_clear { Found::Is } else { Found::Perhaps })
+            }
+            found => found,
+        }
+    }
+
+    /// For a file that must be the one with one of these paths, and nothing says which.
+    pub fn among(&self, paths: &[&str], file: Measure) -> Found<'_> {
+        let paths = BTreeSet::from_iter(paths);
+        let alike = Vec::from_iter(self.alike(file).filter(|path| paths.contains(path)));
+        alike.first().copied().map_or(Found::Not, if alike.len() == paths.len() { Found::Is } else { Found::Perhaps })
     }
 
     fn alike(&self, file: Measure) -> impl Iterator<Item = &str> {
@@ -97,6 +106,9 @@ mod tests {
             ("a (2).jpg", 1, Perhaps("files/a.jpg")),
             ("twin", 0, Perhaps("message.txt")),
             ("copy", 0, Perhaps("message.txt")),
+            ("TWIN", 4, Is("files/twin")),
+            ("EMPTY", 0, Is("files/empty")),
+            ("TWIN", 1, Perhaps("files/a.jpg")),
             ("a.jpg", 5, Not),
             ("copy", 5, Not),
         ] {

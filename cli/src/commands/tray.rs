@@ -167,6 +167,7 @@ fn heading(row: &Row) -> String {
         row.is_unanswered.then(|| "unanswered".into()),
         row.has_replied.then(|| "you have answered".into()),
         (!row.answered_by.is_empty()).then(|| format!("answered by {}", plain(&row.answered_by.join(", ")))),
+        row.has_unsent.then(|| "a reply of yours is NOT confirmed".into()),
         row.is_done.then(|| "done".into()),
     ];
     format!("{}\n  {}", in_words(&row.fetched), Vec::<String>::from_iter(marks.into_iter().flatten()).join("; "))

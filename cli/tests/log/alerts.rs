@@ -73,6 +73,18 @@ async fn a_shift_reaches_its_own_editors_page_and_program_as_text_even_if_her_de
     assert!(page.eval("document.images.length") == 0 && !room.rig.path().join("made").exists());
     page.click("#clear");
     page.until("document.getElementById('alerts').hidden");
+    assert!(!alerts[0]["words"].as_str().unwrap().contains("waived"));
+
+    let mut waiving = room.reporter(STORY, never(&["RU"])).await;
+    waiving.change(|context| context.session.waived.never = std::mem::take(&mut context.policy.never));
+    let late = Shift { stage: 1, before_us: 6_000, during_us: 45_000, seqs: 1..2 };
+    let late = Signed { run: Run::shift(&waiving.identity, waiving.context().hash(), late), ..waiving.open() };
+    for signed in [&waiving.open(), &late] {
+        room.save(signed).await;
+    }
+    page.shows("#alert-list", "She had waived all of her policy");
+    assert!(!page.text("#alerts").contains("stopped using"));
+    alerts_until(&room, "editor", 45_000).await;
     page.assert_clean(&url);
 
     drop(running);

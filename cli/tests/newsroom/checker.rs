@@ -125,3 +125,64 @@ fn the_page_says_what_the_command_does_and_fails_whatever_was_changed() {
     assert!(page.tab.fetched().iter().all(|it| *it == url || it.starts_with("blob:")), "{:?}", page.tab.fetched());
     page.tab.assert_clean("");
 }
+
+#[test]
+#[ignore = "needs verify.html in ALIBI_TEST_VERIFY_HTML"]
+fn a_verdict_is_only_for_what_the_page_shows_and_names_what_it_leaves_out() {
+    let room = Newsroom::start();
+    let photos = (0..400).map(|number| format!("many/{number}.jpg"));
+    for path in ["one/a.jpg", "two/a.jpg", "one/a\u{f1}o.txt"].map(String::from).into_iter().chain(photos) {
+        fs::create_dir_all(room.path(&path).parent().unwrap())
+            .and_then(|()| fs::write(room.path(&path), &path))
+            .unwrap();
+    }
+    let [few, many] = ["one two", "many"].map(|paths| format!("edna-items/{}", room.seal(paths)));
+    room.tend_outbox();
+    let is_proved = |told: &Value| [0, 1].iter().all(|it| told["items"][it]["facts"]["content"] == "proved");
+    room.until("desk fetch --home edna --out edna-items", is_proved);
+    let url = format!("file://{}", std::env::var("ALIBI_TEST_VERIFY_HTML").unwrap());
+    let (mut page, keys) = (Page { tab: Browser::open(&url), room: &room }, ("#network", "edna/network.toml"));
+    let certificate = format!("{few}/certificate.json");
+
+    assert!(!page.check(&[("#file", &certificate), ("#files", "two/a.jpg"), keys]).0);
+    page.tab.shows("#verdict", "give --as files/two/a.jpg");
+    for (path, verdict) in
+        [("files/two/a.jpg", "It holds"), ("files/one/a.jpg", "It FAILS"), ("files/two/a.jpg", "It holds")]
+    {
+        page.tab.eval("document.getElementById('as-0').select()");
+        page.tab.write(path);
+        page.tab.shows("#verdict", verdict);
+    }
+    let edited = fs::File::create(room.path("two/a.jpg")).unwrap();
+    edited.set_len(9).and_then(|()| edited.set_modified(std::time::UNIX_EPOCH)).unwrap();
+    page.tab.eval("dispatchEvent(new Event('focus'))");
+    page.tab.shows("#verdict", "has changed since");
+    page.tab.pick_file("#files", &room.path("two/a.jpg"));
+    page.tab.shows("#verdict", "It FAILS");
+
+    let (listing, large) = (format!("{many}/files.json"), format!("{many}/certificate.json"));
+    assert!(page.check(&[("#listing", &listing), ("#file", &large), ("#files", "many/3.jpg"), keys]).0);
+    page.tab.shows("#verdict", "Only 1 of its 401 files");
+
+    let inside = |path: &str| room.path(&few).join(path);
+    fs::rename(inside("files/one/a\u{f1}o.txt"), inside("files/one/AN\u{303}O.txt")).unwrap();
+    assert!(page.check(&[("#folder", &few), keys]).0);
+    assert_eq!(page.tab.text("#verdict.good").trim(), "It holds, if you trust the keys below.");
+    ["forged.pdf", "files/.DS_Store"].iter().for_each(|path| fs::write(inside(path), "stray").unwrap());
+    assert!(page.check(&[("#folder", &few), keys]).0);
+    ["NOT the item's", "forged.pdf", "files/.DS_Store"].iter().for_each(|it| page.tab.shows("#verdict.warn", it));
+    fs::write(inside("files/two/A.JPG"), "one/a.jpg").unwrap();
+    assert!(page.check(&[("#folder", &few), keys]).1.contains("A.JPG FAILS"));
+    page.tab.shows("#verdict", "It FAILS");
+
+    // The field keeps the focus.
+    let audit = format!("audit --home edna --story {STORY} --bundle bundle");
+    let said = room.run_until(&audit, |ran| ran.err.contains("fingerprint is ")).err;
+    page.check(&[("#file", "bundle"), ("#fingerprint", &said.split_once("fingerprint is ").unwrap().1[..64])]);
+    page.tab.shows("#words", "The bundle is whole");
+    page.tab.eval("document.getElementById('fingerprint').select()");
+    page.tab.write(&"0".repeat(64));
+    page.tab.shows("#words", "not the bundle that has that fingerprint");
+    page.tab.shows("#verdict", "It FAILS");
+    page.tab.assert_clean("");
+}

@@ -32,6 +32,7 @@ mod removing;
 mod renaming;
 mod reporter_page;
 mod round;
+mod searching;
 mod staffing;
 mod stopping;
 mod tray;

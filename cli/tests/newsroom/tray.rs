@@ -12,14 +12,14 @@ use crate::{Newsroom, STORY, files_under, ids};
 
 const MARKUP: &str = "<img/src=x/onerror=window.broken=1>";
 
-fn open_desk(room: &Newsroom, editor: &str) -> Page {
+pub fn open_desk(room: &Newsroom, editor: &str) -> Page {
     let mut page = Page::open(&mut room.network.command(&["desk", "app", "--home", editor]));
     page.tab.resize(1300, 900);
     page
 }
 
 /// Waits until the page lists just these.
-fn lists(tab: &mut Browser, items: &[&String]) {
+pub fn lists(tab: &mut Browser, items: &[&String]) {
     let listed = "JSON.stringify([...document.querySelectorAll('#items button')].map((row) => row.value))";
     tab.until(&format!("{listed} === {}", json!(json!(items).to_string())));
 }
@@ -30,12 +30,12 @@ fn counts(tab: &mut Browser, unread: usize, unanswered: usize) {
 }
 
 impl Newsroom {
-    fn list(&self, editor: &str, arguments: &str) -> Value {
+    pub fn list(&self, editor: &str, arguments: &str) -> Value {
         let line = format!("desk list --json --home {editor} {arguments}");
         serde_json::from_str(&self.run(line.trim()).ok()).unwrap()
     }
 
-    fn fetch_to_tray(&self, editor: &str) -> Value {
+    pub fn fetch_to_tray(&self, editor: &str) -> Value {
         self.succeed(&format!("desk fetch --home {editor}"))
     }
 }

@@ -51,6 +51,9 @@ fn short_hash(domain: &str, value: &impl Serialize) -> [u8; 16] {
 }
 
 impl ItemId {
+    /// So much of an id must be typed.
+    pub const LEAST_DIGITS: usize = 6;
+
     /// Nobody can take another sender's id, and nobody who lacks the tag can tell whose an id is.
     pub fn new(sender: &PublicKey, tag: ItemTag) -> Self {
         Self(short_hash("alibi item id 1", &(sender, tag)))
@@ -58,11 +61,11 @@ impl ItemId {
 
     /// The one of these that starts as typed, or that the typed path ends in. `which` describes them, for the error.
     pub fn pick(typed: &str, ids: impl IntoIterator<Item = Self>, which: &str) -> Result<Self, BadInput> {
-        const LEAST_DIGITS: usize = 6;
-        let start = typed.trim().trim_end_matches('/').rsplit('/').next().unwrap_or_default().to_ascii_lowercase();
+        let start = typed.trim().rsplit(std::path::is_separator).find(|part| !part.is_empty());
+        let start = start.unwrap_or_default().to_ascii_lowercase();
         match Vec::from_iter(ids.into_iter().filter(|id| id.to_string().starts_with(&start)))[..] {
             [] => Err(BadInput(format!("{typed:?} is not the id of an item {which}"))),
-            [id] if start.len() >= LEAST_DIGITS => Ok(id),
+            [id] if start.len() >= Self::LEAST_DIGITS => Ok(id),
             _ => Err(BadInput(format!("{typed:?} is too little of an item's id; give more of it"))),
         }
     }

@@ -10,7 +10,7 @@ use alibi_protocol::mail::ItemId;
 use alibi_protocol::upload::measure;
 use alibi_verify::{Certificate, Listing};
 use alibi_web::{Answer, assets, download, live};
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::response::Response;
@@ -63,6 +63,7 @@ pub fn all(app: Arc<App>) -> Router {
         .route("/reporters", get(async |app| read(app, Tray::correspondents).await))
         .route("/mark", post(mark))
         .route("/remove", post(async |app, Json(id)| change(app, move |app| app.tray.remove(id)).await))
+        .route("/forget", post(forget))
         .route("/items/{id}", get(async |app, Path(id)| read(app, move |tray| tray.open(id)).await))
         .route("/items/{id}/thread", get(async |app, Path(id)| read(app, move |tray| tray.end_of_thread(id)).await))
         .route("/items/{id}/file/{path}", get(give_file))
@@ -109,6 +110,18 @@ async fn mark(app: Shared, Json(Marking { mark, which }): Json<Marking>) -> Answ
     change(app, move |app| match which {
         Which::Item(id) => app.desk.mark(&[id], mark),
         Which::All(query, as_of) => app.desk.mark(&app.tray.matching(&query, Some(as_of))?, mark),
+    })
+    .await
+}
+
+/// Destroys her copy of a reply's words, unless she has been told wrongly whether a bureau has it.
+async fn forget(app: Shared, Json((id, was_stored)): Json<(ItemId, bool)>) -> Answer<()> {
+    change(app, move |app| {
+        ensure!(
+            app.tray.was_stored(id)? == was_stored,
+            "a bureau has confirmed the reply since, so the reporter gets it"
+        );
+        app.tray.remove(id)
     })
     .await
 }

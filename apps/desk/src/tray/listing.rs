@@ -7,20 +7,22 @@ use std::sync::Arc;
 use alibi_parcel::MESSAGE;
 use alibi_protocol::mail::ItemId;
 use alibi_records::receipts::story_key;
+use alibi_text::{caseless, fold};
 use alibi_verify::Listing;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::opening::name_of;
 use super::words::Sought;
-use super::{Entry, Look, Tray, Written, is_meant};
+use super::{Entry, Look, Tray, Written, sender_of, senders_meant};
 use crate::Fetched;
 use crate::folder::Folder;
 
 #[derive(Debug, Clone, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Query {
-    /// Each word or "quoted phrase" must be in an item's message, files' names, sender, story or id, or in her replies to it.
+    /// Each word or "quoted phrase" must be in an item's message, files' names, sender or story, or in her replies to it.
+    /// The start of its id counts too.
     pub words: String,
     pub story: Option<String>,
     /// Her name, or the start of her key.
@@ -28,7 +30,7 @@ pub struct Query {
     pub only: Option<Only>,
     /// These stay, although she has since read or answered them.
     pub also: Vec<ItemId>,
-    /// The time and id of the last row that she has been given.
+    /// The `placed_ms` and id of the last row that she has been given.
     pub after: Option<(u64, ItemId)>,
     pub most: Option<usize>,
 }
@@ -62,12 +64,16 @@ pub struct Row {
     pub fetched: Fetched,
     /// Of the message as its sender signed it, or else of its files' names.
     pub preview: String,
+    /// The time by which it is listed.
+    pub placed_ms: u64,
     pub is_read: bool,
     /// None of the next three holds.
     pub is_unanswered: bool,
     /// A bureau has confirmed a reply of hers.
     pub has_replied: bool,
-    /// The other editors who have.
+    /// She has written to its sender by way of it, and no bureau has confirmed that. It goes only if she sends it again.
+    pub has_unsent: bool,
+    /// The other editors who have answered.
     pub answered_by: Vec<String>,
     /// She has said that it needs no answer.
     pub is_done: bool,
@@ -103,7 +109,7 @@ impl Tray {
         let count = |only| found.iter().filter(|entry| look.is(entry.item.id, only)).count();
         let [unread, unanswered] = [Only::Unread, Only::Unanswered].map(count);
         found.retain(|entry| look.passes(entry.item.id, query));
-        let skipped = query.after.map_or(0, |last| found.partition_point(|entry| entry.order() >= last));
+        let skipped = query.after.map_or(0, |last| found.partition_point(|entry| look.order(entry) >= last));
         let shown = found[skipped..].par_iter().take(query.most.unwrap_or(usize::MAX));
         let mut stories = BTreeMap::new();
         stories.extend(look.items.iter().map(|entry| (&entry.story, &entry.item.story)));
@@ -128,32 +134,42 @@ impl Tray {
 
     fn find<'a>(&self, look: &'a Look, query: &Query, sought: &Sought) -> Vec<&'a Entry> {
         let story = query.story.as_deref().map(story_key);
+        let items = look.items.iter().map(|entry| &entry.item);
+        let senders = query.sender.as_ref().map(|typed| senders_meant(typed, items, &[caseless, fold]));
         let matches = |entry: &&Entry| {
             story.as_ref().is_none_or(|story| entry.story == *story)
-                && query.sender.as_ref().is_none_or(|typed| is_meant(typed, &entry.item))
+                && senders.as_ref().is_none_or(|senders| senders.contains(&sender_of(&entry.item)))
                 && (sought.is_empty() || self.has(look, entry, sought))
         };
         look.items.par_iter().map(|entry| &**entry).filter(matches).collect()
     }
 
-    /// It takes the files as they lie, since it shows nothing of them.
+    /// It takes the files as they lie, since it shows nothing of them. It remembers them only as they were sent.
     fn has(&self, look: &Look, Entry { item, text, .. }: &Entry, sought: &Sought) -> bool {
         let read = || {
-            let folder = self.out.join(item.id.to_string());
-            let message = fs::read_to_string(folder.join(MESSAGE)).unwrap_or_default();
-            let files = (item.files > 0).then(|| Listing::read(&folder).ok()).flatten().map(|it| it.files);
-            let names = Vec::from_iter(files.iter().flatten().skip(1).map(|file| name_of(&file.path))).join(" ");
-            Some(format!("{message} {names} {} {} {}", item.sender, item.story, item.id))
+            let folder = Folder::new(&look.desk, &self.out, item.id);
+            let signed = folder.listed().and_then(|files| Ok((super::opening::message(&folder, &files)?, files)));
+            let is_lasting = signed.is_ok();
+            let (message, files) = signed.unwrap_or_else(|_| {
+                let message = fs::read(folder.path.join(MESSAGE)).unwrap_or_default();
+                (
+                    String::from_utf8_lossy(&message).into(),
+                    Listing::read(&folder.path).map_or(Vec::new(), |it| it.files),
+                )
+            });
+            let names = Vec::from_iter(files.iter().skip(1).map(|file| name_of(&file.path))).join(" ");
+            (format!("{message} {names} {} {}", item.sender, item.story), is_lasting)
         };
         let in_reply = |lacking: Sought, reply: &Arc<Written>| {
-            let rest = lacking.not_in(&reply.text, || reply.kept.words().map(|words| words.message));
+            let read = || reply.kept.words().map_or_else(Default::default, |words| (words.message, true));
+            let rest = lacking.not_in(&reply.text, read);
             // Another program may have destroyed the words since they were read.
             if rest != lacking && reply.kept.words().is_none() { lacking } else { rest }
         };
-        look.replies_to(item.id).fold(sought.not_in(text, read), in_reply).is_empty()
+        look.replies_to(item.id).fold(sought.not_of(item.id).not_in(text, read), in_reply).is_empty()
     }
 
-    pub(super) fn row(&self, look: &Look, Entry { item, .. }: &Entry, sought: &Sought) -> Row {
+    pub(super) fn row(&self, look: &Look, entry @ Entry { item, .. }: &Entry, sought: &Sought) -> Row {
         let (id, folder) = (item.id, Folder::new(&look.desk, &self.out, item.id));
         let listed = folder.listed().unwrap_or_default();
         let mut text = super::opening::message(&folder, &listed).unwrap_or_default();
@@ -167,9 +183,16 @@ impl Tray {
         Row {
             fetched: Fetched::new(item.clone(), folder, false, facts),
             preview: sought.preview(&text),
+            placed_ms: look.time_of(entry),
             is_read: !look.is(id, Only::Unread),
             is_unanswered: look.is(id, Only::Unanswered),
             has_replied: look.has_replied(id),
+            has_unsent: look
+                .replies
+                .get(&id)
+                .into_iter()
+                .flatten()
+                .any(|it| !it.was_stored() && it.kept.words().is_some()),
             answered_by,
             is_done: look.marks.done.contains(&id),
         }

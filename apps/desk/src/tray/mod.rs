@@ -5,9 +5,10 @@
 
 mod listing;
 mod opening;
+mod order;
 mod words;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::Hash;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -17,6 +18,7 @@ use alibi_base::{BadInput, PublicKey, files};
 use alibi_parcel::{discard, ids_in};
 use alibi_protocol::mail::ItemId;
 use alibi_records::receipts::story_key;
+use alibi_text::{Key, caseless, nearest};
 use anyhow::Context;
 use rayon::prelude::*;
 use serde::Serialize;
@@ -46,6 +48,8 @@ struct Entry {
     item: Item,
     /// What its story's spellings share.
     story: String,
+    /// By her own clock, if that is known.
+    fetched_ms: Option<u64>,
     /// The look that first found it.
     since: u64,
     text: Folded,
@@ -67,6 +71,8 @@ struct Look {
     items: Vec<Arc<Entry>>,
     /// Under each item, what she wrote to its sender by way of it.
     replies: HashMap<ItemId, Vec<Arc<Written>>>,
+    /// The times by which items are ordered, where those are not their senders'.
+    moved: HashMap<ItemId, u64>,
     marks: Marks,
 }
 
@@ -136,7 +142,14 @@ impl Tray {
         *looks += 1;
         recall(items, ids, |id| {
             let item = self.desk.item(*id, &self.out)?;
-            Some(Entry { story: story_key(&item.story).into(), item, since: *looks, text: Folded::default() })
+            let fetched_ms = self.desk.record(*id).and_then(|record| record.fetched_ms);
+            Some(Entry {
+                story: story_key(&item.story).into(),
+                item,
+                fetched_ms,
+                since: *looks,
+                text: Folded::default(),
+            })
         })
     }
 
@@ -150,13 +163,13 @@ impl Tray {
     }
 
     fn look(&self) -> anyhow::Result<Look> {
-        let (mut items, mut by_item) = (self.entries(&self.ids()?), HashMap::<_, Vec<_>>::new());
-        items.sort_unstable_by_key(|entry| std::cmp::Reverse(entry.order()));
+        let (items, mut by_item) = (self.entries(&self.ids()?), HashMap::<_, Vec<_>>::new());
         for reply in self.replies()? {
             reply.kept.item().into_iter().for_each(|item| by_item.entry(item).or_default().push(reply.clone()));
         }
         let number = items.iter().map(|entry| entry.since).max().unwrap_or(0);
-        Ok(Look { desk: self.desk.reopened()?, number, items, replies: by_item, marks: self.desk.marks()? })
+        let (desk, marks) = (self.desk.reopened()?, self.desk.marks()?);
+        Ok(Look { desk, number, items, replies: by_item, moved: HashMap::new(), marks }.in_order())
     }
 
     /// Each reporter, once for each story on which she has sent anything that this desk has ever fetched. They are in order of name.
@@ -166,8 +179,8 @@ impl Tray {
         let mut latest = BTreeMap::new();
         latest.extend(entries.iter().map(|entry| (entry.thread(), &entry.item)));
         let mut all = Vec::from_iter(latest.into_values());
-        all.sort_by_key(|item| (&item.sender, &item.story));
-        let namesakes = all.chunk_by(|one, other| one.sender == other.sender).flat_map(|same| {
+        all.sort_by_cached_key(|item| (caseless(&item.sender), &item.story));
+        let namesakes = all.chunk_by(|one, other| caseless(&one.sender) == caseless(&other.sender)).flat_map(|same| {
             let has_namesake = same.iter().any(|item| item.sender_key != same[0].sender_key);
             same.iter().map(move |item| Correspondent { item: (*item).clone(), has_namesake })
         });
@@ -180,14 +193,16 @@ impl Tray {
         all.retain(|item| story_key(&item.story) == story_key(story));
         let named = |item: &Item| format!("{:?} ({:.12})", item.sender, item.sender_key);
         let known = Vec::from_iter(all.iter().map(named)).join(", ");
-        all.retain(|item| is_meant(typed, item));
+        // An accent may be all that tells two people apart, and a letter cannot be taken back.
+        let senders = senders_meant(typed, all.iter(), &[caseless]);
+        let all = Vec::from_iter(all.iter().filter(|item| senders.contains(&sender_of(item))));
         let why = match &all[..] {
-            [item] => return Ok(item.clone()),
+            [item] => return Ok((*item).clone()),
             [] if known.is_empty() => {
                 format!("you have fetched no item of {story:?}, so you know none of its reporters")
             }
             [] => format!("you have fetched no item of {story:?} from {typed:?}; its reporters are {known}"),
-            _ => format!("give the start of her key: {}", Vec::from_iter(all.iter().map(named)).join(" or ")),
+            _ => format!("give the start of her key: {}", Vec::from_iter(all.into_iter().map(named)).join(" or ")),
         };
         Err(BadInput(why).into())
     }
@@ -213,9 +228,19 @@ impl Tray {
     }
 }
 
-/// Whether she has typed its sender's name, or the start of her key.
-fn is_meant(typed: &str, item: &Item) -> bool {
+fn sender_of(item: &Item) -> (&str, PublicKey) {
+    (&item.sender, item.sender_key)
+}
+
+/// Those whose name she has typed, or the start of whose key.
+fn senders_meant<'a>(
+    typed: &str,
+    items: impl Iterator<Item = &'a Item>,
+    keys: &[Key],
+) -> BTreeSet<(&'a str, PublicKey)> {
     const LEAST_DIGITS: usize = 8;
-    let is_key = typed.len() >= LEAST_DIGITS && typed.bytes().all(|byte| byte.is_ascii_hexdigit());
-    item.sender == typed || is_key && item.sender_key.to_string().starts_with(typed)
+    let (all, digits) = (BTreeSet::from_iter(items.map(sender_of)), typed.to_ascii_lowercase());
+    let by_key =
+        all.iter().copied().filter(|(_, key)| digits.len() >= LEAST_DIGITS && key.to_string().starts_with(&digits));
+    nearest(typed, all.iter().copied(), |(name, _)| name, keys).into_iter().chain(by_key).collect()
 }

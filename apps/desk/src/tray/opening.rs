@@ -127,6 +127,11 @@ impl Tray {
         })
     }
 
+    /// Whether a bureau has confirmed this reply of hers.
+    pub fn was_stored(&self, id: ItemId) -> anyhow::Result<bool> {
+        Ok(self.replies()?.iter().find(|it| it.kept.label().id == id).context("you have no such reply")?.was_stored())
+    }
+
     /// The latest of this item's thread, all of it in `before`.
     pub fn end_of_thread(&self, id: ItemId) -> anyhow::Result<Thread> {
         Ok(self.thread(&self.look()?, &*self.entry(id)?, None))
@@ -137,7 +142,7 @@ impl Tray {
         let listed = HashSet::<_>::from_iter(items.iter().map(|other| other.item.id));
         let mut all = Vec::new();
         all.extend(
-            items.iter().filter(|it| Some(it.item.id) != opened).map(|it| (it.item.written_ms, Unshown::Item(it))),
+            items.iter().filter(|it| Some(it.item.id) != opened).map(|it| (look.time_of(it), Unshown::Item(it))),
         );
         for other in self.entries(&Vec::from_iter(look.replies.keys().copied())) {
             let is_shown = |reply: &&Arc<Written>| match reply.kept.answers() {
@@ -149,7 +154,7 @@ impl Tray {
         }
         all.sort_by_key(|(time, _)| *time);
         let (before, after) =
-            all.split_at(all.partition_point(|(time, _)| opened.is_none() || *time <= entry.item.written_ms));
+            all.split_at(all.partition_point(|(time, _)| opened.is_none() || *time <= look.time_of(entry)));
         let shown = |(_, part): &(u64, Unshown)| match part {
             Unshown::Item(entry) => Part::Item(self.row(look, entry, &Sought::new("")).into()),
             Unshown::Letter(reply) => Part::Letter(Letter::of(reply)),

@@ -50,7 +50,11 @@ impl Verify {
             return Err(BadInput::new("give one --as for each --file, or check that file by itself").into());
         }
         let mut listed = self.listed_as.into_iter();
-        let given = Vec::from_iter(self.item_files.into_iter().map(|path| Given { path, listed_as: listed.next() }));
+        let given = Vec::from_iter(self.item_files.into_iter().map(|path| Given {
+            path,
+            listed_as: listed.next(),
+            is_claimed: true,
+        }));
         let cosigners = Cosigners::new(self.cosigner, self.cosigners_needed)?;
         let beside = self.network.as_deref().map(Disowned::path_beside).filter(|path| path.exists());
         let Self { file, network, fingerprint, permit_from, trust_retired, .. } = self;

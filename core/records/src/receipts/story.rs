@@ -1,40 +1,12 @@
 //! Story labels. One is stored as it was typed, and compared as it reads.
 
-use std::borrow::Cow;
-
 use alibi_base::BadInput;
-use icu_normalizer::ComposingNormalizerBorrowed;
-use icu_properties::props::{DefaultIgnorableCodePoint, GeneralCategory};
-use icu_properties::{CodePointMapData, CodePointSetData};
+/// What two labels of one story have in common.
+pub use alibi_text::as_read as story_key;
+/// Labels that differ only in case are not one story, but one is easily typed for the other.
+pub(super) use alibi_text::caseless as caseless_key;
 
 use crate::receipts::MAX_LABEL_BYTES;
-
-/// What two labels of one story have in common: Unicode's form NFKC, with nothing invisible and no spare spaces.
-pub fn story_key(label: &str) -> Cow<'_, str> {
-    if label.bytes().all(|byte| byte.is_ascii_graphic()) {
-        return label.into();
-    }
-    let visible = label.chars().filter(|&letter| !is_invisible(letter));
-    let composed: String = ComposingNormalizerBorrowed::new_nfkc().normalize_iter(visible).collect();
-    composed.split_whitespace().collect::<Vec<_>>().join(" ").into()
-}
-
-/// What labels have in common that differ only in case. They are not one story, but one is easily typed for the other.
-pub(super) fn caseless_key(label: &str) -> String {
-    // Some letters, such as the German sharp s, meet only after both steps. Turkish has an I with a dot.
-    let capitals = story_key(label).to_lowercase().to_uppercase().replace("I\u{307}", "I");
-    story_key(&capitals).into()
-}
-
-/// White space is not: it parts words.
-fn is_invisible(letter: char) -> bool {
-    const BLANK_BRAILLE: char = '\u{2800}';
-    const OBJECT_REPLACEMENT: char = '\u{fffc}';
-    let category = CodePointMapData::<GeneralCategory>::new().get(letter);
-    CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(letter)
-        || [GeneralCategory::Control, GeneralCategory::Format].contains(&category) && !letter.is_whitespace()
-        || [BLANK_BRAILLE, OBJECT_REPLACEMENT].contains(&letter)
-}
 
 pub fn same_story(one: &str, other: &str) -> bool {
     story_key(one) == story_key(other)
