@@ -34,3 +34,18 @@ fn under_echo_and_never_twice_no_payload_cell_takes_a_cue_after_its_circuit_has_
     }
     assert!(stops >= 100, "{stops}");
 }
+
+/// An alert comes only of a receipt.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_the_log_hears_of_a_diversion_although_her_machine_dies_just_after_it() {
+    let mut sim = super::working(1);
+    sim.diversion = 4 * RTT;
+    sim.offer();
+    while !sim.events.iter().any(|(_, it)| matches!(it, Event::Sent { tag: 2, .. })) {
+        sim.run(Duration::from_millis(1));
+    }
+    sim.detour = Box::new(|from, _, _| (from != super::sim::CLIENT).then_some(Duration::ZERO));
+    sim.run_s(60);
+    assert!(sim.bureau.receipts.values().any(|(_, verdict)| !verdict.is_proved()), "a known issue");
+}
