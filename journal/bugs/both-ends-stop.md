@@ -24,8 +24,8 @@ those of the endpoint's `clocks.rs`, and `a_bureau_whose_clocks_were_stopped_end
 
 | Case | Proof | Expected to fail |
 |---|---|---|
-| A stop no longer than a call to the replicas | Take a run with no stop, in which the call before takes its time on the way out and the call after on the way back. A run with a stop of that length between them, and the delays the other way round, has the same readings everywhere. | `known_issue_a_stop_of_both_ends_that_is_no_longer_than_a_call_to_the_directory_hides_no_detour` |
-| No third clock in reach, or all of them stopped too | The readings are those of a cut alone, or of a sound run. A rule that refuses the one refuses the other: nothing would prove from the moment that the directory is lost. | `known_issue_both_ends_stopping_with_no_third_clock_in_reach_hides_no_detour` |
+| A stop no longer than a call to the replicas | Take a run with no stop, in which the call before takes its time on the way out and the call after on the way back. A run with a stop of that length between them, and the delays the other way round, has the same readings everywhere. | The former test "a stop of both ends that is no longer than a call to the directory hides no detour" |
+| No third clock in reach, or all of them stopped too | The readings are those of a cut alone, or of a sound run. A rule that refuses the one refuses the other: nothing would prove from the moment that the directory is lost. | The former test "both ends stopping with no third clock in reach hides no detour" |
 
 | Passed over | Why |
 |---|---|
@@ -49,3 +49,5 @@ The second commit has other fixes too, and lacks the later ones to this check.
 | CPU a round trip | 1,264 (1,175 to 1,470) → 1,496 (1,288 to 1,552) µs | 1,862 (1,626 to 1,862) → 2,060 (1,756 to 2,483) µs |
 
 Every promise held in all twelve runs. Three of the six sets waited for the host's CPUs, so the last row is noisy.
+
+**Since then.** A client that may be virtual is [timed by echo](../echo.md), and both tests went with the old exchanges. See `clocks_that_stop_and_catch_up_hide_no_detour_from_echo_though_they_do_from_her_own_timing`. A stop of a clock that is stated steady is still unseen, and is in [the known issues](../../docs/known-issues.md).

@@ -12,4 +12,6 @@ Found by the independent test of 0.5.0's typed policies and places. Cases: `inpu
 
 **Cost.** A disc of up to 55 km in place of 15 takes up to 80 km, or 0.4 ms, off a round trip's limit. Coordinates still give 15 km. 608 cities reach past 50 km, up to Khabarovsk's 657, and among them are those that only share a name with their state, such as São Paulo.
 
-**Still open.** The extracts have no city limits, and name some divisions otherwise or not at all. Hulunbuir's disc misses Zhalantun by 242 km, and a district with no known place may be missed anywhere. `known_issue_a_citys_disc_holds_the_districts_that_the_gazetteer_does_not_give_it` is expected to fail. Only refusing every name would close it.
+**Left then.** The extracts have no city limits, and name some divisions otherwise or not at all. Hulunbuir's disc misses Zhalantun by 242 km, and a district with no known place may be missed anywhere. The former test "a citys disc holds the districts that the gazetteer does not give it" was expected to fail. Only refusing every name would close it.
+
+**Since then.** [A proof has no position](../no-position.md) now, so nothing can expire one or rest on one. That code and its tests are gone.

@@ -12,8 +12,10 @@
 
 **Cost.** After a restore, a network with half of its anchors down needs a `resurvey` of the rest.
 
-0.5.0 promised that one which kept running returns at once. It does within a second or two while most anchors are up. With most down it cannot: `known_issue_an_anchor_that_kept_running_returns_although_most_are_down`.
+0.5.0 promised that one which kept running returns at once. It does within a second or two while most anchors are up. With most down it cannot: the former test "an anchor that kept running returns although most are down".
 Take an anchor that lost the directory at noon. Either the directory was destroyed then, or the anchor was only cut off, and was suspended on the word of one that has since died. The copy, the operator's folder and the anchor's memory
 are the same in both, and only the others know which it was.
 
 A directory that is put on old disks *without* a restore has [its own entry](old-disks-believed-until-told.md).
+
+**Since then.** [The directory's witnesses](../directory-on-witnesses.md) replaced the roll call, and that test went with it.

@@ -1,4 +1,4 @@
-# An instance that is cut off makes a new position old (open)
+# An instance that is cut off makes a new position old
 
 **Found by** the independent test of [floors with nothing added](directory-pause-hides-hers.md).
 
@@ -6,6 +6,8 @@
 
 **Cause.** That instance tells the replicas' last readings, which become her floors.
 
-**Test.** `known_issue_a_confirmation_is_new_though_the_instance_that_answers_is_cut_off_from_the_directory`.
+**Test.** The former test "a confirmation is new though the instance that answers is cut off from the directory".
 
 **Not tried.** `confirm` could go on to another instance when a word's leads are in much doubt.
+
+**Since then.** [A proof has no position](../no-position.md) now, so nothing can expire one or rest on one. That code and its tests are gone.

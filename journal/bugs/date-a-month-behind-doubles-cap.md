@@ -23,4 +23,6 @@ the date has fallen, and the next midnight is no true turn: `the_cap_holds_when_
 `the_cap_holds_when_the_date_falls_back_into_days_on_which_the_relay_was_off`. So a relay whose date was in the next month, and which was off for over a day around that, counts the rest of this month in the next too.
 
 **Still open.** A fall to within that day gives the same dates as a leap that was put right, after which the month must end on time:
-`known_issue_the_cap_holds_when_the_date_falls_back_to_just_after_the_relay_was_switched_off`.
+`the_cap_holds_when_the_date_falls_back_to_just_after_the_relay_was_switched_off`.
+
+**Since then.** That is mended, and its test passes.

@@ -19,8 +19,10 @@ That took one replica's word at first, which [was wrong](lagging-replica-clears-
 
 **Left, with no fix possible.** If every endpoint that knew has gone back too, each node is in just the state that it had before the receipts were sent. An audit that failed then would have failed before, with nothing lost.
 The same holds for all that may still speak once the operator has revoked that endpoint, or has surveyed it anew in a directory that never saw it run.
-`known_issue_an_audit_fails_after_a_shard_the_directory_and_every_endpoint_go_back` shows it.
+`an_audit_fails_after_a_shard_the_directory_and_every_endpoint_go_back` showed it.
 
 **Left, by choice.** A receipt that a wrong date filed before the noted day, or any if the note's own date was ahead, is missed while that bureau is down. The nodes that run cannot tell this from a sound shard.
 So the only fix is to refuse every audit of the whole archive while a bureau is down, which `a_shard_that_goes_back_fails_the_audits_of_days_whose_marks_the_directory_lost` forbids. The day fails once the bureau is back.
-`known_issue_an_audit_of_a_past_day_waits_for_the_dead_bureau_that_alone_knows_of_a_receipt_misdated_to_it`, in `cli/tests/restore/dates.rs`, shows it.
+The former test "an audit of a past day waits for the dead bureau that alone knows of a receipt misdated to it", in `cli/tests/restore/dates.rs`, showed it.
+
+**Since then.** [The log's witnesses](../log-on-witnesses.md) replaced these rules. See `a_loss_takes_in_a_past_day_to_which_a_receipt_was_misdated_though_its_bureau_is_down`. `an_audit_fails_after_a_shard_the_directory_and_every_endpoint_go_back` passes.

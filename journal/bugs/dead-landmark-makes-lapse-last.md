@@ -12,7 +12,9 @@
 **Tests.** `a_brief_lapse_ends_once_the_other_times_are_unchanged`, `no_delay_ends_a_lapse_in_which_it_could_be_carried_toward_the_living`, `an_unconfirmed_anchor_is_said_to_wait_for_those_that_are_down`.
 
 **Still open.** After a restart or a longer lapse it waits until the dead one is back or revoked. A move toward the living shortens every way that is left, and delay can make up each time exactly. No rule can then admit the honest anchor and refuse the moved one.
-`known_issue_an_anchor_restarts_while_its_only_witness_on_one_side_is_down` shows it.
+The former test "an anchor restarts while its only witness on one side is down" showed it.
 
 It also waits after a brief lapse if no other site is left at all, as the independent test of this fix found (`brief-stall-lasts-with-lone-landmark-dead`). Letting it return was passed over:
-with no times to compare, the stall is the only sign that a virtual machine was moved. `known_issue_an_anchor_returns_from_a_brief_lapse_with_every_witness_down` shows it.
+with no times to compare, the stall is the only sign that a virtual machine was moved. The former test "an anchor returns from a brief lapse with every witness down" showed it.
+
+**Since then.** [A survey names one boot](../surveys-name-a-boot.md), and remembered times decide nothing. That code and its tests are gone.

@@ -8,4 +8,6 @@ Case: `v4/upgrade-with-empty-shard-bars-archive`. The independent test of the fi
 
 **Passed over.** Beginning at the day of the upgrade. An empty, undated disk is also what a shard has that went back to when it was made, and audits of the days that it lost would then pass.
 
-**Test.** `known_issue_a_shard_that_is_upgraded_empty_has_a_day_before_which_audits_wait_for_no_endpoint`, in `nodes/log/src/machine/tests.rs`.
+**Test.** The former test "a shard that is upgraded empty has a day before which audits wait for no endpoint", in `nodes/log/src/machine/tests.rs`.
+
+**Since then.** [The log's witnesses](../log-on-witnesses.md) replaced these rules. That test went with the day that it asked for.

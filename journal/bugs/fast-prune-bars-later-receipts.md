@@ -14,5 +14,7 @@ The independent test of the mends to the operator's tools found it, in [an unrel
 
 **Passed over.** Ignoring a record whose date has not come, which fails once it comes.
 
-**Left.** A shard that may have strays keeps the prune's limit in its own state, and a restore from a copy of that goes by it. `known_issue_a_copy_that_had_strays_at_a_prune_under_a_fast_date_is_given_the_later_ones` shows it.
+**Left then.** A shard that may have strays keeps the prune's limit in its own state, and a restore from a copy of that goes by it. The former test "a copy that had strays at a prune under a fast date is given the later ones" showed it.
 That limit also rules the sweep of the stores, so it was not changed. Nor does the fix help if the date was fast for longer than the prune keeps receipts.
+
+**Since then.** [One ledger](../one-ledger.md) decides what is pruned. See `a_prune_under_a_fast_date_takes_nothing_that_was_saved_after_it_from_any_history`.

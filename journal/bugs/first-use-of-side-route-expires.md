@@ -14,4 +14,6 @@ Cases: `proof/first-use-of-side-route-expires`. With `--mesh` it is still open.
 
 **Cost.** Confirming under a VPN takes 1.5 s longer if a router is silent. If that router answers later, the position still expires.
 
-**Open.** A split tunnel that comes back with another address expires a position: `known_issue_a_split_tunnel_that_gets_another_address_expires_her_position`. Ignoring devices with no router when no VPN is seen would hide a modem's move beneath a VPN that looks like Ethernet.
+**Left then.** A split tunnel that comes back with another address expires a position: the former test "a split tunnel that gets another address expires her position". Ignoring devices with no router when no VPN is seen would hide a modem's move beneath a VPN that looks like Ethernet.
+
+**Since then.** [A proof has no position](../no-position.md) now, so nothing can expire one or rest on one. That code and its tests are gone.

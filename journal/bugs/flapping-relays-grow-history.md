@@ -28,6 +28,8 @@ The first hour adds at most 251 kB. In the second, one relay that restarts every
 | A limit for each relay or operator | Keys cost nothing. |
 
 **Still open.** A relay with a new key looks just like a new neighbour at that address, so no rule can serve one and refuse the other.
-`known_issue_a_relay_that_keeps_making_new_keys_shuts_out_no_neighbour` is expected to fail.
+`a_relay_that_keeps_making_new_keys_shuts_out_no_neighbour` was expected to fail.
 
 **Test.** `one_address_adds_no_more_history_than_a_whole_networks_churn`, which prints the sizes, and `the_leader_turns_away_an_address_that_keeps_changing`.
+
+**Since then.** That is mended, and its test passes.

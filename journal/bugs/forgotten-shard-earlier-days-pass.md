@@ -20,5 +20,7 @@ A sound note bars audits only until `admin add` takes the shard back, which need
 - Having all audits wait for every endpoint: one dead bureau would stop the audits of all days.
 
 **Left.** A backup has no note. If most replicas of every listed shard lack it, because they were down for all of the forgotten shard's life or their disks were lost or went back, only the endpoints know. An audit can then pass if those lost their marks or were revoked, or, for earlier days, are down.
-`known_issue_a_forgotten_shard_is_noticed_though_every_note_and_the_bureaus_marks_are_lost` is expected to fail.
+The former test "a forgotten shard is noticed though every note and the bureaus marks are lost" was expected to fail.
 A replica that was down while the forgotten shard's replicas changed names the old ones.
+
+**Since then.** [The log's witnesses](../log-on-witnesses.md) replaced these rules. See `a_forgotten_shard_is_noticed_after_a_power_cut`.

@@ -12,4 +12,6 @@ Found by the independent test of the last fixes to dates and links in 0.6.0. Cas
 
 **Cost.** Up to 1.5 s at the start of a command, if that router stays silent.
 
-**Open.** A client that is running while the carrier is off still expires her position, since the VPN may have gone on by another link: `known_issue_a_side_link_that_blinks_under_a_running_client_expires_nothing`.
+**Left then.** A client that is running while the carrier is off still expires her position, since the VPN may have gone on by another link: the former test "a side link that blinks under a running client expires nothing".
+
+**Since then.** [A proof has no position](../no-position.md) now, so nothing can expire one or rest on one. That code and its tests are gone.

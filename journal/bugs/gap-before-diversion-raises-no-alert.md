@@ -13,4 +13,6 @@ A paused node answers all the repeats at once, with times that differ. They coun
 
 **Cost.** A dead circuit sends up to four more looks, and stays open for about 41 s in place of 30.
 
-**Left.** A gap that outlasts the repeats: `known_issue_so_does_one_that_begins_with_a_long_gap`.
+**Left then.** A gap that outlasts the repeats: `so_does_one_that_begins_with_a_long_gap`.
+
+**Since then.** That is mended, and its test passes.

@@ -38,4 +38,6 @@ first look came before its first call. A member that calls the others now also a
 
 **Left.** While no member that has its ticket can reach it, the founder has the same key, disk, settings and packets as a lone directory after a restart, which must lead. The same goes for one that has since been removed.
 `alibi admin` refuses it, and so do nodes that saw the group grow. What it confirms to others is set aside when it is called back.
-`known_issue_a_founder_with_its_first_disk_and_its_first_hints_does_not_lead_alone` is expected to fail. Only forbidding directories of one replica would end it, and those that 0.5.0 founded must go on working.
+`a_founder_with_its_first_disk_and_its_first_hints_does_not_lead_alone` was expected to fail. Only forbidding directories of one replica would end it, and those that 0.5.0 founded must go on working.
+
+**Since then.** That is mended, and its test passes.

@@ -19,4 +19,6 @@
 
 **Still open.** A queue that stands on her own link counts as the network's. With the log down, one of 20 ms had 184 of some 200 offers refused in 40 s, and none with the log up.
 The endpoint's word that the log is unreachable cannot tell the two apart, since a log that an overload starves gives the same. Only timing her entry against its usual time could, and that was not built.
-`known_issue_a_lasting_queue_on_her_own_link_holds_no_payload_back_while_the_log_is_down` is expected to fail.
+`a_lasting_queue_on_her_own_link_holds_no_payload_back_while_the_log_is_down` was expected to fail.
+
+**Since then.** That is mended, and its test passes.

@@ -17,4 +17,6 @@ A bureau must reach half of the replicas. A new shard starts up to a quarter of 
 **Passed over.** Emptying the roll at each survey: a lone restart often recovers by survey too, so a dead bureau would stop audits after any restart.
 
 **Left.** A replica takes the roll over one round trip after it has caught up. If another is stopped in that time, the two count as having restarted together.
-Any later moment for "caught up" has the same edge. `known_issue_no_audit_waits_for_a_dead_bureau_though_a_replica_stops_as_soon_as_another_has_caught_up` is expected to fail.
+Any later moment for "caught up" has the same edge. The former test "no audit waits for a dead bureau though a replica stops as soon as another has caught up" was expected to fail.
+
+**Since then.** [The log's witnesses](../log-on-witnesses.md) replaced these rules. That test went with them.

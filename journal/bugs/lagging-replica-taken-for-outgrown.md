@@ -27,4 +27,6 @@ If all its other voters have left or restarted since the change, a lagging repli
 - Hearing the voters' reports when lonely: a replica that has been set aside reports no members.
 - Undoing the rule: founders would again bring entries of their own into the group.
 
-`known_issue_a_replica_that_was_paused_makes_a_majority_although_all_that_it_knew_have_left` is expected to fail, and shows one with no witness.
+`a_replica_that_was_paused_makes_a_majority_although_all_that_it_knew_have_left` was expected to fail, and showed one with no witness.
+
+**Since then.** That is mended, and its test passes.

@@ -16,5 +16,7 @@ So each stretch of a shard's log between two losses has a random name (`nodes/lo
 
 **Left.** A segment is kept or deleted whole. If a copy's has a held receipt, and may have some that were lost and never pruned, it is kept, with any pruned ones that it shares. That takes a copy from before a loss
 whose start is not known (disks that went back, or a restore by 0.5.0), or one that has more than the earlier restore's did.
-`known_issue_a_restore_deletes_a_pruned_receipt_beside_a_held_one_that_it_brings_back` is expected to fail, and shows it. A fix needs a format in which part of a segment can be deleted, with the leaves' hashes kept, and was not tried.
+The former test "a restore deletes a pruned receipt beside a held one that it brings back" was expected to fail, and showed it. A fix needs a format in which part of a segment can be deleted, with the leaves' hashes kept, and was not tried.
 Deleting the segment would lose the only copy of a held receipt, which is worse.
+
+**Since then.** [One ledger](../one-ledger.md) decides what is pruned. See `no_restore_brings_back_a_pruned_receipt_that_lies_beside_a_held_one`.

@@ -13,14 +13,14 @@ The replica only waits for those named. It believes them once one shows a ticket
 
 **Test.** `a_shards_founder_that_follows_an_old_directory_is_stopped_by_the_bureaus_mark`, in `cli/tests/restore/grown.rs`.
 
-**Cost.** About 40 bytes for each voter, in each mark and each batch. An endpoint that lies can stop a shard of one replica until that restarts without it, as `known_issue_a_bureau_that_names_a_made_up_replica_stops_no_shard` shows.
+**Cost.** About 40 bytes for each voter, in each mark and each batch. An endpoint that lies can stop a shard of one replica until that restarts without it, as the former test "a bureau that names a made up replica stops no shard" showed.
 
 **Passed over.** Stopping at each new replica in the roster would stop a sound lone shard from `add-replica` until the new one runs. A bureau that restarted in the same power cut has the old roster too, so its roster is no guide.
 Taking an endpoint's word for members would let it hand the shard, and every receipt, to keys of its choosing.
 
 **Left.** If the directory's founder leads alone too, and a bureau has no mark from since the growth, nothing within reach knows. What the founder saves for that bureau is set aside later, and the day's audit fails.
 That is the open case of [the directory's founder](grown-group-splits.md).
-Its test is `known_issue_a_shards_founder_beside_an_old_directory_saves_nothing_for_a_bureau_with_no_mark`.
+Its test, now gone, was "a shards founder beside an old directory saves nothing for a bureau with no mark".
 
 ## Several founders
 
@@ -43,3 +43,5 @@ A follower that lags is not stopped. One that is recovering hears of them from t
 **Passed over.** Comparing where in the log the two sets of voters were made: founders that changed their own members would then pass for the newer.
 
 **Left.** A node that followed the directory's founders meanwhile may have a snapshot that the true directory never made. It refuses that one until its numbers pass, since it looks just like a directory on old disks. A restart mends it.
+
+**Since then.** [The log's witnesses](../log-on-witnesses.md) replaced these rules. See `a_shards_founder_on_its_first_disk_waits_for_the_replica_that_was_added`.

@@ -15,7 +15,7 @@
 **Cost.** Leaving a detour with no standby takes one more probe, so the allowance begins with one more cell.
 
 **One passing queue in 3,000 still costs a circuit,** where six did. On seed 771 four times in a row lie within 1 ms, which is all that a detour shows. A fifth would make it rarer and never impossible, and would slow every detour's end.
-So the test of those 3,000 seeds allows one, and `known_issue_no_passing_queue_costs_a_circuit` is expected to fail on that seed. It [has since been traced again](passing-queue-changes-circuit.md).
+So the test of those 3,000 seeds allows one, and the former test "no passing queue costs a circuit" was expected to fail on that seed. It [has since been traced again](passing-queue-changes-circuit.md).
 
 Having the standby wait for one more probe of the circuit in use changed nothing, and was taken out.
 
@@ -37,3 +37,5 @@ Having the standby wait for one more probe of the circuit in use changed nothing
 
 - **The rolling upgrade allows two Unproved attempts.** A message may be sent three times, each with its own receipt, so the old test refused right behaviour. Exit 0 still needs exactly one receipt.
 - **The judge takes an end's word on declined cells.** Not taking it gave [86 false alarms](../copies.md#fourth-rule-the-first-that-the-end-did-not-decline) in five million round trips. The wire cannot see an end's replay window. The judge now [checks that word](judge-believes-declines.md) against when the end acts.
+
+**Since then.** The passing queue's expected failure went with the brakes that it tried, and `of_thousands_of_passing_queues_none_costs_a_circuit` passes. A rare queue still costs a circuit, which no test shows.

@@ -20,8 +20,10 @@ and still missed a day whose mark the directory lacked, since an endpoint kept o
 
 **Cost.** New formats of the marks and of the shard's state. A mark grows by about 17 bytes a day, to under 2 kB, and goes with each reply to a batch; a shard that has lost many days can double that.
 Past 96 days the older ones share entries, so a shard that goes back more than 64 days with receipts can fail sound days before the lost ones: under 60 in the test of 1,000 days.
-`known_issue_a_shard_that_goes_back_more_than_64_days_fails_no_sound_day` is expected to fail.
+`a_shard_that_goes_back_more_than_64_days_fails_no_sound_day` was expected to fail.
 
 **Passed over.** A mark for each day at the endpoint misses a run that was saved on one day and confirmed on the next, and the days of an endpoint that is gone. A mark without a bound would have to be sent and stored in parts.
 
 **Left.** A receipt that was misdated into the past, and of which [only a dead bureau knows](dead-bureau-hides-loss.md).
+
+**Since then.** That is mended, and its test passes.

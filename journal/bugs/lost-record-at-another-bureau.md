@@ -1,4 +1,4 @@
-# With her record lost, a file that went on at another bureau exited 0 (partly open)
+# With her record lost, a file that went on at another bureau exited 0
 
 **Found by** the argument for [the attempts' tags](old-upload-record-exits-0.md).
 
@@ -13,7 +13,7 @@
 **Cost.** Two syncs for each attempt, and an empty file for each upload.
 
 **Still open.** Her whole home may be put back to before the first attempt, or both files lost. She and the second bureau are then exactly as they are for a file that was never sent, so no rule of theirs can tell the two apart.
-`known_issue_a_home_from_before_an_attempt_at_another_bureau_is_seen_to_lack_it` is expected to fail.
+The former test "a home from before an attempt at another bureau is seen to lack it" was expected to fail.
 
 | Not built | Why |
 |---|---|
@@ -21,3 +21,5 @@
 | Asking those that she can reach | She goes to another mostly because the first is down or no longer proves. |
 | Asking the log | The earlier session may be in any shard, and pruned. Receipts name no file. |
 | Having the directory keep each upload's first bureau | It would close this, but for a restore of the directory. It needs a new replicated command, and state that grows with every file for good. |
+
+**Since then.** A file's attempts are [counted from the log](../attempts-from-the-log.md), and that test went with the inbox's notes.

@@ -13,9 +13,11 @@
 **Cost.** One more ask of each bureau for each certificate that is made or renewed. A bureau that lists its items and then hangs delays each by 30 s.
 The independent test of this fix measured that: with eight items at a time, 24 took 87 and 90 s, against 0.7 s before. Skipping such a bureau for the rest of the fetch would end it, but would leave out its notes once it is back, so the wait stays.
 
-**Left.** If the first bureau is revoked, or silent just then, the certificate still says too much, and no later fetch renews it: `known_issue_so_it_does_while_the_inbox_that_noted_it_is_down`.
+**Left then.** If the first bureau is revoked, or silent just then, the certificate still says too much, and no later fetch renews it: the former test "so it does while the inbox that noted it is down".
 
 | Option not built | Why |
 |---|---|
 | Wait for every bureau | One dead inbox would stop every certificate of the network, until it was mended or its bureau revoked. |
 | Remember who was silent, and ask again at each fetch | The first certificate may have been handed on by then, and it takes a new record for each item. |
+
+**Since then.** [Keys leave after saving](../keys-after-saving.md), and the inbox's notes are gone. See `nor_is_one_that_then_went_to_another_bureau_while_the_first_has_no_inbox`.

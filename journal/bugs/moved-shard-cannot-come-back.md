@@ -1,4 +1,4 @@
-# A shard that moved whole since the backups cannot come back (open)
+# A shard that moved whole since the backups cannot come back
 
 Case: `moved-shard-cannot-come-back`. The independent test of the fix for [a forgotten voter](forgotten-voter-cannot-be-removed.md) found it.
 
@@ -8,4 +8,6 @@ Case: `moved-shard-cannot-come-back`. The independent test of the fix for [a for
 
 **Not tried.** `--group` could name the disk's group. It would need another proof of whose the disk is, since a restore of another shard's or another network's disk replaces the group's own data.
 
-**Test.** `known_issue_a_shard_that_moved_whole_since_the_backups_can_be_restored_from_its_own_disk`, in `cli/tests/orders/restored.rs`, is expected to fail.
+**Test.** `a_shard_that_moved_whole_since_the_backups_can_be_restored_from_its_own_disk`, in `cli/tests/orders/restored.rs`, was expected to fail.
+
+**Since then.** That is mended, and its test passes.

@@ -17,6 +17,8 @@ In `a_directory_that_has_ipv6_sends_no_reporter_to_a_strangers_address` the repl
 **Cost.** Up to three challenges to listed relays every 0.4 s while a check runs. A stranger's address is listed if none of those that were picked answers.
 
 **Still open.** A replica that reaches some other providers and not all leaves out the addresses that it cannot reach, since they look like a liar's:
-`known_issue_a_replica_that_reaches_only_some_other_providers_takes_no_entry_away`.
+The former test "a replica that reaches only some other providers takes no entry away".
 
 **Replaced in 0.7.0** by [one rule](../only-listed-addresses.md), which closed what this fix left open.
+
+**Since then.** [One rule](../only-listed-addresses.md) replaced these. See `replicas_whose_ipv6_is_missing_or_reaches_only_other_providers_take_no_entry_away`.

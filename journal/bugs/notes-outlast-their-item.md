@@ -14,7 +14,7 @@
 
 For a posted item the note adds nothing. Its id follows from its sender's key and its tag, and its record in `kept/` has had that id since 0.7.0.
 
-**Test.** `known_issue_no_store_names_a_session_of_the_logs_once_its_file_is_removed`.
+**Test.** The former test "no store names a session of the logs once its file is removed".
 
 ## A certificate waits while its bureau's inbox is down
 
@@ -22,4 +22,6 @@ For a posted item the note adds nothing. Its id follows from its sender's key an
 
 The desk could keep the notes as they were when it fetched the item. A later certificate would then claim every attempt up to its own day, and lack one that was made and lost meanwhile. That trades a right answer for time, so it was not built.
 
-**Test.** `known_issue_a_fetched_item_gets_its_certificate_while_its_inbox_is_down`.
+**Test.** The former test "a fetched item gets its certificate while its inbox is down".
+
+**Since then.** [Keys leave after saving](../keys-after-saving.md), and the inbox's notes are gone. See `a_stored_file_gets_its_verdict_while_its_inbox_is_down_and_no_store_names_its_sessions` and `a_certificate_waits_for_every_shard_and_for_no_bureau`.

@@ -15,4 +15,6 @@
 
 **Not built.** A head could [say which of its days were filed in order](../restores-and-archive-limits.md#sound-days-that-fail-after-a-restore-from-a-copy-of-over-64-days).
 
-**Test.** `known_issue_a_shard_that_goes_back_more_than_64_days_fails_no_sound_day`.
+**Test.** `a_shard_that_goes_back_more_than_64_days_fails_no_sound_day`.
+
+**Since then.** That is mended, and its test passes.

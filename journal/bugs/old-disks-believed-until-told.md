@@ -22,4 +22,6 @@ have had what they remember compared with the directory, an endpoint's reads cou
 
 **What is left.** If most anchors went back with the directory, or all missed what it lost, and the rest are out of reach, the machines that speak are in just the state of an honest restart at that earlier time.
 Waiting for every anchor would let one dead landmark stop the network after a power cut, and would still not help if all went back. Reporters and the operator who have seen more refuse it:
-`known_issue_a_directory_on_old_disks_is_not_believed_although_the_anchors_went_back_with_it`. Editors' reads do not wait for the roll call, since audits must work while anchors are down.
+`a_directory_on_old_disks_is_not_believed_although_the_anchors_went_back_with_it`. Editors' reads do not wait for the roll call, since audits must work while anchors are down.
+
+**Since then.** That is mended, and its test passes.

@@ -19,4 +19,6 @@ So the first cause can be mended, and the mend is worse than the fault: it holds
 
 **No fix is possible for the second.** Until it ends, a queue whose times agree gives just the readings of a detour. Any number of them can agree, and she must leave a detour after some number.
 
-**Tests.** `known_issue_no_passing_queue_costs_a_circuit` shows the first, and `known_issue_no_passing_queue_is_taken_for_a_detour` the second.
+**Tests.** The former test "no passing queue costs a circuit" showed the first, and the former test "no passing queue is taken for a detour" the second.
+
+**Since then.** Those tests went with the brakes that they tried, and `of_thousands_of_passing_queues_none_costs_a_circuit` passes. A rare queue still costs a circuit, which no test shows.

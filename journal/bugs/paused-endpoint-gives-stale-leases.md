@@ -19,4 +19,6 @@ If it reaches even one, [that one's clock shows the pause](both-ends-stop.md) wi
 Otherwise, after the pause its state is exactly what it would be with none, and nobody whom it trusts is in reach, so it cannot tell. It serves her for no longer in all than a cut alone allows, only later.
 The one sound rule is to pass a request on only after a read of the directory that began after it came. Every request would then wait for the directory, and every election there would stop every bureau that is not steady. That was not built.
 Her own clock is no witness, since she is the one who gains, and its wall clock is set right only if a time server is in reach.
-`known_issue_a_cut_off_endpoint_whose_clocks_were_stopped_serves_nobody_a_lease_later` is expected to fail.
+The former test "a cut off endpoint whose clocks were stopped serves nobody a lease later" was expected to fail.
+
+**Since then.** Only steady anchors carry payload, and `a_cut_off_endpoint_serves_nobody_a_lease_later_even_if_it_slept_meanwhile` passes. For one that is wrongly stated steady, `known_issue_a_cut_off_endpoint_serves_nobody_after_its_machine_was_paused_for_an_hour` is expected to fail.

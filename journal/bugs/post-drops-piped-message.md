@@ -13,8 +13,10 @@
 **Cost.** A program that gives `post` a pipe, and neither writes to it nor closes it, waits a second. A script that ends by `exec`ing `post`, with its own piped input unread, needs `</dev/null`.
 
 **Limits.** A pipe that is silent for a second passes. So does one behind a wrapper such as `timeout`, `sudo` or `ssh`, or a here-document in `dash`, each of which looks like a loop's. `post` then says that standard input is not sent. At first it said so only if no message was given, which the independent test of this fix found.
-These stay open, as `known_issue_post_refuses_a_pipe_that_is_slow_to_begin` and `known_issue_post_refuses_a_pipe_behind_a_wrapper`.
+These stayed open, as the former test "post refuses a pipe that is slow to begin" and the former test "post refuses a pipe behind a wrapper".
 
 **Options.** Refusing every pipe that has bytes breaks `ls | while read f; do alibi post "$f"; done`. Reading it as the message would send the rest of that list. Waiting for its end hangs under a program that keeps it open.
 
 **Later.** [The guessing was removed](../no-guessing.md), and loops now say that their input is not meant.
+
+**Since then.** Both are mended. See `input_that_no_argument_names_is_refused_whoever_gave_it_unless_she_says_that_it_is_not_meant`.

@@ -17,6 +17,8 @@ routes alone, her next pings still reversed Berlin in two runs of three. One who
 
 **Still open.** If no bureau is safe, she is told of close calls, and her next pings can reverse one. On a very busy machine the case showed again, with two of three bureaus refused. With less load it
 passed in four runs of four, two of them before never-twice legs were bounded by light's time. That stricter bound may make close calls commoner, which was not measured, and the failed run's pings were not kept.
-`known_issue_a_bureau_that_a_refusal_names_survives_her_next_pings` shows the reversal by one millisecond.
+`a_bureau_that_a_refusal_names_survives_her_next_pings` showed the reversal by one millisecond.
 
 No further fix was tried. Naming only safe bureaus would hide the only ones that work for some reporters, and no margin covers pings that are not yet taken. It costs her another refusal, and nothing is sent.
+
+**Since then.** That is mended, and its test passes.

@@ -20,7 +20,7 @@ and each new near hop used one up. So a circuit with three such hops always brok
 **Tests.** Those of `nodes/relay/src/neighbourhood.rs`. In `deployment`, relays behind one NAT share circuits.
 
 **Cost.** The first circuit from a relay to each near node waits for one round trip to the directory, and the directory learns of that hop. A public network that is behind the
-same firewall, but neither on a link nor within those prefixes, is still taken for the Internet: `known_issue_a_public_host_behind_its_firewall_is_near_beyond_its_links_and_its_24`.
+same firewall, but neither on a link nor within those prefixes, is still taken for the Internet: the former test "a public host behind its firewall is near beyond its links and its 24".
 
 **One rule for every address** would end that, and what is left of the fault of [a router's new address](unheard-relay-reaches-its-router.md). Each form of it was weighed, and [the fourth was later built](relay-sends-to-any-far-address.md):
 
@@ -33,3 +33,5 @@ same firewall, but neither on a link nor within those prefixes, is still taken f
 | That the create shows to be listed, by the directory's signature | This would do. It changes the create, which relays of 0.5.0 must still read, and plans and invitations would have to carry the signatures. |
 
 **Replaced in 0.7.0** by [one rule](../only-listed-addresses.md), which closed what this fix left open.
+
+**Since then.** That test went with the rule of near addresses.

@@ -22,7 +22,7 @@ It refuses if one is a whole restore ahead. The answer is signed by the endpoint
 
 No full fix is possible. Cut every node that has the new `network.toml` off from her and from the old hosts. What she then reaches has the same keys, disks and packets as a sound network whose bureaus are down, and that one's audits must pass:
 `a_bureau_that_is_down_holds_up_no_audit_of_a_new_shard_or_of_one_that_restarts_in_turn` demands it.
-`known_issue_an_audit_refuses_a_network_that_was_replaced_whole_and_runs_on_while_every_bureau_is_down`, in `cli/tests/restore/known_issues.rs`, is expected to fail.
+The former test "an audit refuses a network that was replaced whole and runs on while every bureau is down", in `cli/tests/restore/known_issues.rs`, was expected to fail.
 
 ## Again in 0.7.0
 
@@ -38,3 +38,5 @@ An audit could come before that word, but it first waits 5 s for the listed endp
 **Cost.** Each witness keeps dialling the old addresses. A founding can no longer be taken back once a new witness has reached the old ones.
 
 **Passed over.** Having callers follow an old witness to the new set. An old replica that did so could bring an epoch that outranks the restore's.
+
+**Since then.** [The log's witnesses](../log-on-witnesses.md) replaced these rules. See `an_audit_reads_the_new_hosts_of_a_network_that_was_replaced_whole_and_runs_on_though_every_bureau_is_down`.

@@ -15,4 +15,6 @@ The answer has that change, and the one that made the endpoint's own file.
 If the folder that made the change is lost with every copy of its `network.toml`, the bureaus must be stopped for the restore.
 
 **Left.** If no replica and no endpoint that knows of the change answers, the restore goes ahead. Asking landmarks and planners too would narrow that. Nothing can close it: with every node down, the restore has just what it would have had if the keys had never been changed.
-`known_issue_a_folder_that_missed_a_change_of_keys_hands_out_none_though_its_backup_did_too_and_no_replica_or_bureau_runs`, in `cli/tests/orders/known_issues.rs`, is expected to fail.
+`a_folder_that_missed_a_change_of_keys_hands_out_none_though_its_backup_did_too_and_no_replica_or_bureau_runs`, in `cli/tests/orders/known_issues.rs`, was expected to fail.
+
+**Since then.** That is mended, and its test passes.

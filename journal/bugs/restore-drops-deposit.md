@@ -26,5 +26,7 @@ A head with no such bookmark has the bytes that it had in 0.7.0.
 **Passed over.** Keeping them in the operator's folder, which misses those that come after her last command. Keeping all in the register for good, which would fill it.
 
 **Left.** A head holds 64 kB, so of dozens that wait at once, some enter it only as others leave. A restore meanwhile drops those.
-`known_issue_the_register_gives_a_restore_every_bookmark_that_no_shard_has_answered_for` shows it.
+The former test "the register gives a restore every bookmark that no shard has answered for" showed it.
 The directory could refuse a bookmark that does not fit, but its bureau may never run again. A larger head would be refused by the witnesses of 0.7.0. Neither was tried.
+
+**Since then.** [One set at the witnesses](../the-witnesses-set.md) replaced these lists. See `a_directory_that_knows_nothing_gets_every_bookmark_from_the_witnesses_and_no_head_has_any`.

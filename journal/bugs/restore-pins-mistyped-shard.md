@@ -10,7 +10,7 @@ fell silent looks just like one that never ran, so a restore takes every shard f
 
 **Narrowed.** That way out now [fails only the days since the eve of the backup](new-shard-restore-fails-all-past.md).
 
-**Open.** The refusal stays. `known_issue_a_shard_that_never_started_is_taken_back_after_a_restore`, in `cli/tests/restore/known_issues.rs`, is expected to fail.
+**Left then.** The refusal stays. `a_shard_that_never_started_is_taken_back_after_a_restore`, in `cli/tests/restore/known_issues.rs`, was expected to fail.
 
 **Tried, and undone.** Such a shard counted as never started again once every endpoint answered that it had no mark of it. That [removed a shard with saved receipts](used-shard-removed-as-unstarted.md).
 
@@ -21,3 +21,5 @@ fell silent looks just like one that never ran, so a restore takes every shard f
   day that lost receipts would pass.
 - A removal that the operator confirms, recorded as a loss in another shard. It would fail the same audits as the way out, and spare her only a host. But a restore of that other shard could drop the record, and a shard
   that is only cut off could save after the record's last day. A restore keeps the loss in the shard that had it, under the number by which endpoints and editors remember it.
+
+**Since then.** That is mended, and its test passes.

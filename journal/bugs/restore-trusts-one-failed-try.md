@@ -18,7 +18,7 @@ A shard is also left alone if she cannot reach a directory that the witnesses se
 **Passed over.** Refusing while no bureau answers, since a shard could then not be restored after the loss of its bureaus' hosts.
 
 **Left.** She names a shard that she cannot reach, and for those 18 s nothing is saved to it, nor can a bureau try. Her word is then all that there is.
-`known_issue_a_restore_takes_no_idle_shard_that_works_while_no_bureau_can_try_it` shows it.
+`a_restore_takes_no_idle_shard_that_works_while_no_bureau_can_try_it` showed it.
 
 Its replicas do read their register all the while, so a witness could say when it last heard from one. But a lone survivor reads it too, and must not stop a restore.
 So a leader would have to tell the witnesses that it has a majority, and they the operator. Those two new calls were not built.
@@ -30,3 +30,5 @@ So a leader would have to tell the witnesses that it has a majority, and they th
 | `found-witnesses` | It had [the same fault](founding-trusts-one-failed-read.md). |
 | `remove-replica --force`, `replace-replica` | They act on the replica that she names. A bar needs a majority that stays, and a whole disk among those that answer. |
 | Removing a shard | It goes by the directory's record that the shard never started. |
+
+**Since then.** That is mended, and its test passes.

@@ -10,4 +10,6 @@ Found by comparing the changelog with the manual.
 But A and B are byte for byte two replicas that have just been restored, and if they went on, what only C has would be overwritten. Whatever a restore could write on them is on them then too. Only the operator can say that C is gone.
 
 **Tests.** In `infra/replica/tests/faults/`: `most_of_a_restored_group_wait_for_the_last_since_it_may_alone_have_what_was_confirmed` and `most_of_a_restored_group_are_forced_up_without_the_last`.
-`known_issue_a_restore_takes_effect_while_a_minority_is_down` is expected to fail.
+The former test "a restore takes effect while a minority is down" was expected to fail.
+
+**Since then.** [The witnesses' register](../witnesses.md) replaced these rules. That test went with them.

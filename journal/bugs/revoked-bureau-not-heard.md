@@ -16,6 +16,8 @@ A span that is recorded as lost now stands for those before it, as one that the 
 
 **Cost.** A bureau that runs after its revocation leaves a bookmark of each shard for good, or up to 256 if it is hostile. Each audit of those days compares them, which may read the archive.
 
-**Left.** A revoked bureau that never runs again is not heard, and no audit names it. `known_issue_an_audit_names_a_revoked_bureau_that_was_not_heard` shows it.
+**Left then.** A revoked bureau that never runs again is not heard, and no audit names it. The former test "an audit names a revoked bureau that was not heard" showed it.
 An audit names those in the roster, which a revocation leaves. To name every revoked bureau would put a warning on all later audits for good.
 The directory would have to keep the days on which each had served, and whether it has been heard since. That was not built.
+
+**Since then.** [One set at the witnesses](../the-witnesses-set.md) replaced these lists. See `an_audit_of_its_days_names_a_revoked_bureau_until_that_is_heard_even_after_a_restore`.

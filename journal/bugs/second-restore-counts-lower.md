@@ -23,4 +23,6 @@ has its numbers, so this takes a backup from before it, and most likely the same
 **Left.** The same with another old copy, or a backup that cannot be written to. The restore then has the very folder, copy and date that the first may have had, so
 no rule can be sure to count higher. Nodes refuse the directory, and a restore with the newer folder or a later date mends that. Having the directory leap when an anchor shows it a higher number was passed over: it
 looks just like one on old disks, which must not be believed. That holds even for an anchor's first word after a restore, since the disks may be an earlier restore's, which lack later revocations.
-`known_issue_a_restore_with_an_old_folder_and_another_backup_counts_on_from_an_earlier_one_that_heard_no_node` is expected to fail.
+The former test "a restore with an old folder and another backup counts on from an earlier one that heard no node" was expected to fail.
+
+**Since then.** [The witnesses' register](../witnesses.md) replaced these rules. See `a_restore_takes_no_shard_on_silence_and_counts_on_from_what_the_witnesses_have_seen`.

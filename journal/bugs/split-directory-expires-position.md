@@ -10,4 +10,6 @@
 
 **Test.** `a_split_directory_ends_no_position_and_hides_no_pause_on_either_side`.
 
-**Left.** On the other side, her position is as old as her last word of those replicas, so she may have to confirm once more: `known_issue_one_confirmation_lets_her_send_on_the_side_of_a_split_that_she_has_not_heard_for_hours`.
+**Left then.** On the other side, her position is as old as her last word of those replicas, so she may have to confirm once more: the former test "one confirmation lets her send on the side of a split that she has not heard for hours".
+
+**Since then.** [A proof has no position](../no-position.md) now, so nothing can expire one or rest on one. That code and its tests are gone.

@@ -18,7 +18,7 @@ Only reporters' policies tell the two apart. She is refused with the cause, and 
 | Fail once a planner has refused someone whom the surveyed disc would serve | Not built. Any one reporter could claim such a town and policy, and [reporters' word must not fail `status`](two-reporters-fail-status.md). It would also tell of one reporter's place, which planners keep to themselves. |
 | Ask the planners as `admin advise` does | Not built. That counts only groups of five reporters, and takes seconds of each planner's time for each `status`. |
 
-**Test.** `known_issue_status_fails_once_a_proved_disc_has_kept_a_reporter_from_sending`. It reboots an endpoint, since a network on one machine needs no landmark.
+**Test.** `status_fails_once_a_proved_disc_has_kept_a_reporter_from_sending`. It reboots an endpoint, since a network on one machine needs no landmark.
 
 **Mended in 0.9.0, by a line that no policy draws.** `status` fails once a disc is over 150 km wider than its survey, which is a round trip of 1 ms. A timer in the same building adds less, so a site with two anchors still reboots with no operator.
 A site with one does need her, and `status` now says so. A narrower disc can still cost a policy that had under 1.5 ms to spare in a stage. The test now passes, as `status_fails_once_a_proved_disc_has_kept_a_reporter_from_sending`.

@@ -15,5 +15,7 @@ Light's time each way narrows the bracket: at 10 ms from its neighbours, of whic
 **Cost.** Eight bytes of an answer's padding.
 
 **Still open.** Round trips in flight at the stop, and until the next challenges, are judged by the faulty clock. A shorter lone stop is never seen, and cannot be. A stop of 3 ms gives the very readings that 3 ms of delay gives by going over from the way back to the way out, and the machine has no other clock:
-`known_issue_a_stop_shorter_than_what_routes_add_to_light_is_seen` is expected to fail. So is `known_issue_a_lone_stop_of_4_ms_is_seen`, since drift and rounding add 0.6 ms to those routes' 3.4. Asking the processor whether it runs under a hypervisor was passed over, since a host can hide that, and physical machines often have one too.
+The former test "a stop shorter than what routes add to light is seen" was expected to fail. So was the former test "a lone stop of 4 ms is seen", since drift and rounding add 0.6 ms to those routes' 3.4. Asking the processor whether it runs under a hypervisor was passed over, since a host can hide that, and physical machines often have one too.
 Having other clocks bear out each stamp before a verdict has the same blind spot, and is what an anchor that is not called steady already gets.
+
+**Since then.** [A survey names one boot](../surveys-name-a-boot.md), and remembered times decide nothing. That code and its tests are gone. A stop of a clock that is stated steady is still unseen, and is in [the known issues](../../docs/known-issues.md).

@@ -13,6 +13,8 @@ id of the boot and the time spent in suspend (`handover.rs`). A run that finds b
 
 **Cost.** One small file. With a full disk it is not written, and the start is held to the old times.
 
-**Still open**, after a reboot: `known_issue_a_steady_anchor_returns_from_a_reboot_on_its_new_times`. No fix is possible. Someone delays all of an anchor's packets by 25 ms for two minutes, it is switched off and moved,
+**Left then**, after a reboot: the former test "a steady anchor returns from a reboot on its new times". No fix is possible. Someone delays all of an anchor's packets by 25 ms for two minutes, it is switched off and moved,
 and each way is then padded to its risen time. Every packet and every file is then what an honest reboot on longer routes gives, so a rule that admits the one gives false proofs in the other.
 The time that it was off does not part them either, [since an honest power cut lasts as long as a journey](small-move-unseen.md).
+
+**Since then.** [A survey names one boot](../surveys-name-a-boot.md), and remembered times decide nothing. That code and its tests are gone.

@@ -1,4 +1,4 @@
-# With every circuit stopped for good, she is told to try again (open)
+# With every circuit stopped for good, she is told to try again
 
 **Found by** the independent test of 0.6.0's last changes to the client. Case: `stopped-circuits-say-try-again`.
 
@@ -8,4 +8,6 @@
 
 **Not tried.** A cause of its own, which says to start the command again.
 
-**Test.** `known_issue_she_is_not_told_to_try_again_when_every_circuit_is_stopped_for_good`.
+**Test.** `she_is_not_told_to_try_again_when_every_circuit_is_stopped_for_good`.
+
+**Since then.** That is mended, and its test passes.

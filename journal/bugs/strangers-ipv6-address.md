@@ -18,6 +18,8 @@ Other volunteers could check, but the liar may run those too.
 A relay of 0.5.0 takes the check for a surveyor's, so if only its IPv6 port is open, `relay status` calls it reachable for 30 s after each replica's first check.
 
 **Still open.** The manual promises that the cooperative's hosts need no IPv6. A replica without it sees the same registration from an honest relay and from a liar, who chooses where it registers.
-Listing no unchecked address would lock those reporters out of every such network: `known_issue_a_replica_without_ipv6_lists_no_strangers_address`. The same holds while no listed relay beyond the replica's /32 answers over IPv6.
+Listing no unchecked address would lock those reporters out of every such network: `a_replica_without_ipv6_lists_no_strangers_address`. The same holds while no listed relay beyond the replica's /32 answers over IPv6.
 
 **Replaced in 0.7.0** by [one rule](../only-listed-addresses.md), which closed what this fix left open.
+
+**Since then.** That is mended, and its test passes.

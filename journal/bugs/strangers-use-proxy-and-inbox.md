@@ -16,7 +16,7 @@ kernel calls it root's, so it is never served. Neither starts on a kernel that c
 **Cost.** One question to the kernel for each connection. An inbox that endpoints reach from other hosts, or as another user, needs an option.
 
 **What remains.** `--allow` lets in every user of that host, and trusts the network not to forge its address. A forwarder that the inbox's own user runs lets in its own callers.
-`known_issue_an_inbox_stores_for_no_program_of_an_allowed_host_but_its_endpoint` shows the first. An endpoint could sign a challenge, but an inbox has no network file, so its operator would have to give it each instance's key, and again
+The former test "an inbox stores for no program of an allowed host but its endpoint" showed the first. An endpoint could sign a challenge, but an inbox has no network file, so its operator would have to give it each instance's key, and again
 whenever one is replaced. Trusting the first key that comes from a host would let a stranger who came first lock the endpoint out.
 
 **Passed over.** A secret that the endpoint sends first. No default could supply it, so every inbox would refuse everything until its operator had copied it, and any other program that is
@@ -24,3 +24,5 @@ listed as `inbox` would take it for part of the message. A password on the proxy
 
 **A bug of the fix.** Its independent test (`transfer/bound-socket-is-a-stranger`) found that her own `curl --interface lo` was reset, and that an inbox on a link-local address did not start. The kernel finds a socket that is
 bound to a device only under that device, so the question names the address's zone, or else loopback. Test: `a_socket_that_is_bound_to_the_loopback_device_has_its_owner`.
+
+**Since then.** An inbox lets in only the endpoint of an allowed host. See `an_inbox_stores_for_its_own_host_and_for_no_ordinary_program_of_another`.

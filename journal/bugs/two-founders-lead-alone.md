@@ -30,4 +30,6 @@ and `a_founder_that_is_set_aside_follows_none_that_has_not_heard_of_the_others`.
 **Passed over.** Counting the ticket's holder as named, as a lone replica does: one name does not outnumber two voters, and three founders would rejoin through each other.
 
 **Left.** While no member with their tickets can reach them, they are in just the state of a group that never grew, which must lead. What they confirm meanwhile is set aside.
-`known_issue_two_founders_of_five_with_their_first_disks_and_hints_do_not_lead_alone` is expected to fail. They are not called back to a group that was restored after their disks.
+`two_founders_of_five_with_their_first_disks_and_hints_do_not_lead_alone` was expected to fail. They are not called back to a group that was restored after their disks.
+
+**Since then.** That is mended, and its test passes.

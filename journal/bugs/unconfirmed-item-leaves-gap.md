@@ -27,4 +27,6 @@ Both err towards an alarm, which `inbox lost --accept` ends.
 - **Over about 300 endpoints that stored something since the backup.** Each takes some 64 bytes of the witnesses' 64 KiB, so a thousand would leave no room for the rest of the head. Shorter keys would only move the limit, and change a released format.
   One total for those left out would let a single lost roll alarm them all. Neither was built.
 
-**Tests.** `known_issue_sound_stores_close_a_gap_although_they_have_three_items_that_no_instance_names`, and `known_issue_sound_rolls_fill_the_gaps_of_any_number_of_endpoints`.
+**Tests.** The former test "sound stores close a gap although they have three items that no instance names", and the former test "sound rolls fill the gaps of any number of endpoints".
+
+**Since then.** [One set at the witnesses](../the-witnesses-set.md) replaced these lists. See `a_lost_roll_raises_no_alarm_and_hides_no_loss_beside_items_that_no_instance_names`.

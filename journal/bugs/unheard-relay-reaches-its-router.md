@@ -22,6 +22,8 @@ stranger's create came to, so the reply could replace the router's address with 
 **Also.** A router's new address counted as far until the relay next registered, for up to five minutes. It asks every 10 s, and after a stop of its own it asks before it forwards. That costs about 70 MB a month.
 Tests: `its_routers_new_address_is_near_within_seconds_and_no_circuit_waits_for_the_directory`, `after_a_long_stop_it_asks_for_its_routers_address_before_it_forwards`.
 
-**Still open.** The new address is far for those seconds, and while the directory is down, which must not stop the relays. [Hailing it first](relay-sends-to-any-far-address.md) was tried, and undone. The test is `known_issue_its_routers_new_address_is_near_while_the_directory_is_down`.
+**Left then.** The new address is far for those seconds, and while the directory is down, which must not stop the relays. [Hailing it first](relay-sends-to-any-far-address.md) was tried, and undone. The test is the former test "its routers new address is near while the directory is down".
 
 **Replaced in 0.7.0** by [one rule](../only-listed-addresses.md), which closed what this fix left open.
+
+**Since then.** That test went with the rule of near addresses.

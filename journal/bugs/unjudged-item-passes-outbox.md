@@ -12,5 +12,7 @@
 
 **Cost.** An empty outbox exits 1 while she is offline, or while her usual policy cannot be proved, if she has notes of fetched items.
 
-**Still open.** She learns only that the answer is unknown. Every answer comes from a bureau, so none can reach her while she forbids them all. `known_issue_a_sender_learns_of_a_disowning_although_her_policy_can_no_longer_be_proved` shows that.
+**Left then.** She learns only that the answer is unknown. Every answer comes from a bureau, so none can reach her while she forbids them all. The former test "a sender learns of a disowning although her policy can no longer be proved" showed that.
 For the same reason, an item that is stored at a bureau which she now forbids stays in the outbox: the editor's word that she has it is in that bureau's inbox alone. Passing it unasked would hide its loss there.
+
+**Since then.** That test was replaced by `a_sender_learns_of_a_disowning_although_the_items_policy_and_her_own_cannot_both_be_proved`, which passes. She still learns nothing while she can prove a way to no bureau.

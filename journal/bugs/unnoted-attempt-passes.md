@@ -26,10 +26,10 @@ A note that did exist was also left out in four cases:
 `an_item_that_the_inbox_had_is_proved_if_only_her_home_has_forgotten_who_brought_it` shows an honest one.
 
 **Cost.** The story's audit fails for the session with no count. That also befalls an honest item if her home has lost its record, and the next attempt is cut short too. A file whose inbox stays silent for 30 s after storing it has no verdict until the command is run again.
-Both stay open, as `known_issue_an_honest_items_attempts_have_their_counts_…` and `known_issue_a_stored_file_gets_its_verdict_while_its_inbox_is_down`.
+Both stayed open, as `an_honest_items_attempts_have_their_counts_if_her_home_forgets_one_and_the_next_is_cut_short` and `a_stored_file_gets_its_verdict_while_its_inbox_is_down_and_no_store_names_its_sessions`.
 
 **Left.** Receipts hold no sizes, so each round trip explains 32 kB. A lost attempt with no note hides behind known ones that could have carried as much. It also hides if none of its bytes are in the upload at hand, as when the item is sealed anew or the file was removed. A sender on 0.7.0 always gives her count, so only the log's rule covers her.
-The tests that are expected to fail are `known_issue_a_small_item_from_a_sender_on_release_0_7_…`, `known_issue_an_item_is_not_proved_if_known_round_trips_…`, `known_issue_an_item_that_is_sealed_anew_…` and `known_issue_an_attempt_counts_although_every_memory_of_it_and_its_bytes_are_lost`. The first stands in for 0.7.0 with the library, which gives its count as that release does.
+The tests that were expected to fail were the former test "a small item from a sender on release 0 7…", the former test "an item is not proved if known round trips…", the former test "an item that is sealed anew…" and the former test "an attempt counts although every memory of it and its bytes are lost". The first stands in for 0.7.0 with the library, which gives its count as that release does.
 
 | Option not built | Why |
 |---|---|
@@ -38,3 +38,5 @@ The tests that are expected to fail are `known_issue_a_small_item_from_a_sender_
 | No "Proved" for any upload that 0.7.0 began or sent | It fails every honest item of a reporter who has yet to upgrade. |
 | `send-file` withholds its count too | It has no certificate, and exits 1 already. |
 | Give a store the notes that it missed while it was down | It takes a listing of every store for each other, again and again. It helps only once every store of a note's majority is lost too. |
+
+**Since then.** [Keys leave after saving](../keys-after-saving.md), and the inbox's notes are gone. See `an_item_is_not_proved_although_known_round_trips_could_have_carried_what_its_lost_attempt_did` and `nor_is_a_small_one_that_is_sealed_anew_after_its_only_attempt_was_lost` and `an_item_is_not_proved_if_the_log_and_the_witnesses_have_forgotten_the_attempt_that_began_it`. An attempt that every node has forgotten is in [the known issues](../../docs/known-issues.md). `an_honest_items_attempts_have_their_counts_if_her_home_forgets_one_and_the_next_is_cut_short` and `a_stored_file_gets_its_verdict_while_its_inbox_is_down_and_no_store_names_its_sessions` pass.

@@ -19,4 +19,6 @@ The test of that rule (`place-without-ipv6-hides-return --outage`) found that th
 
 **Still open.** The same case, plain, `--bare` and `--new-gateway`. If the new place gives no public prefix, the stale one has nothing to be compared with, and her machine shows just what a desktop does between two advertisements.
 Asking the router takes a raw socket, and so root. A private prefix would sometimes do, but many homes have a hub that advertises one at times of its own, and every desktop there would keep expiring. A router with a new link-local address looks like two.
-`known_issue_the_last_places_prefix_hides_no_return_from_a_place_that_gave_none` is expected to fail.
+The former test "the last places prefix hides no return from a place that gave none" was expected to fail.
+
+**Since then.** [A proof has no position](../no-position.md) now, so nothing can expire one or rest on one. That code and its tests are gone.

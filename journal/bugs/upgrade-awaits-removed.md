@@ -14,4 +14,6 @@ The roster has no such order, but a shard's replicas always read the present one
 **Passed over.** Skipping the rule on 0.5.0's disks would let its first disks lead alone.
 
 **Left.** If 0.5.0 removed the newest replicas, and as many as remain, a replica whose file still names them has just the disk and the file of one from before the group grew. It waits until it gets the present file.
-`known_issue_none_is_awaited_that_an_old_release_removed_as_the_newest` is expected to fail.
+The former test "none is awaited that an old release removed as the newest" was expected to fail.
+
+**Since then.** [The witnesses' register](../witnesses.md) replaced these rules. See `none_is_awaited_that_an_old_release_removed`.

@@ -15,4 +15,6 @@ On a circuit in use it still waits 5 s, since a lost one would hold up its probe
 
 **Cost.** A dead circuit stays open for 30 s in place of 5, and sends no more packets than before. The looks wait for each other, so an alert takes about three times the delay.
 
-**Left.** A delay of over 30 s, one that ends before its looks have come back, and any that kills a circuit over TCP, which must be reset. They are `known_issue_so_does_one_of_over_half_a_minute`, `known_issue_so_does_one_that_lasts_only_twice_what_it_adds` and `known_issue_so_does_a_steady_one_of_six_seconds_over_tcp`.
+**Left then.** A delay of over 30 s, one that ends before its looks have come back, and any that kills a circuit over TCP, which must be reset. They are `so_does_one_of_over_half_a_minute`, `so_does_one_that_lasts_only_twice_what_it_adds` and `so_does_a_steady_one_of_six_seconds_over_tcp`.
+
+**Since then.** Those are mended, and their tests pass.

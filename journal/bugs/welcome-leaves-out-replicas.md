@@ -22,7 +22,7 @@ If `r` of `n` replicas are in reach, she has floors for more than `r/2`. If all 
 **Tests.** `a_welcome_in_a_cut_still_gives_the_most_that_the_silent_replicas_read`, `a_circuit_whose_welcome_named_no_majority_ends_as_another_replica_answers`, `so_it_does_if_that_replica_was_set_aside_for_a_gain_that_it_does_not_show`, `of_five_replicas_any_two_may_be_rebooted_though_her_bureau_restarts`,
 and the seeded `of_three_replicas_or_five_one_that_ran_and_was_heard_ages_her_position_and_no_minority_hides_a_pause`.
 
-**Cost.** The welcome's count byte also counts the silent. Each replica past the fourth takes the room of five of its 100 services, and a list that does not fit is left unsaid. `--bureau any` may then pick a bureau that lacks the service (`many-services-any-picks-wrong-bureau`), as `known_issue_a_welcome_lists_a_hundred_services_beside_five_replicas` shows.
+**Cost.** The welcome's count byte also counts the silent. Each replica past the fourth takes the room of five of its 100 services, and a list that does not fit is left unsaid. `--bureau any` may then pick a bureau that lacks the service (`many-services-any-picks-wrong-bureau`), as the former test "a welcome lists a hundred services beside five replicas" showed.
 A replica that one instance hears and another has long lost makes her position older at the second, by the drift and by any stop of that replica meanwhile.
 On `fenwater` at scale 0.02, three runs each on a quiet machine, the clocks' and the client's fixes before this one left the share Proved at 99.6% and the median from reply to saved at 1,327 ms. This one was not measured.
 
@@ -32,3 +32,5 @@ On `fenwater` at scale 0.02, three runs each on a quiet machine, the clocks' and
 
 - Telling the directory's size, and asking for floors for most of it. With two of three replicas down, no confirmation would hold at a second instance.
 - Ending every circuit that a minority welcomed once a majority is back. That leaves the disc short during the cut, and costs honest users their circuits after each outage.
+
+**Since then.** [Only stages are timed](../stages.md), and that test went with the replicas' clocks. With many hundreds of services, `known_issue_a_bureau_with_thousands_of_services_is_left_for_a_programs_that_it_lacks` is expected to fail.

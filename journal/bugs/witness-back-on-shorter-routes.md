@@ -8,4 +8,6 @@
 
 **Why it is left.** An anchor that has itself moved toward the witness measures just the same behind a queue. If any time that light allows cleared it, one passing queue would free a mover and give false proofs.
 
-**Test.** `known_issue_an_anchor_goes_on_once_a_witness_that_moved_is_back_on_shorter_routes` is expected to fail.
+**Test.** The former test "an anchor goes on once a witness that moved is back on shorter routes" was expected to fail.
+
+**Since then.** [A survey names one boot](../surveys-name-a-boot.md), and remembered times decide nothing. That code and its tests are gone.
