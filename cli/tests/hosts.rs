@@ -83,3 +83,11 @@ fn an_inbox_is_backed_up_to_a_new_disk_but_not_among_other_files() {
     fs::remove_dir(site.path("disk/photos")).unwrap();
     back_up().ok();
 }
+
+#[test]
+fn an_inbox_that_may_open_no_netlink_socket_says_so() {
+    let site = Network::empty(own_ip(), THIS_BUILD.into());
+    let mut inbox = site.command(&["inbox", "--folder", "inbox", "--listen", &site.address(7800)]);
+    let ended = inbox.env("LD_PRELOAD", common::preload(&site.path(""), "no_netlink.c")).output().unwrap();
+    common::Ran::from(ended).fails(1, "AF_NETLINK");
+}

@@ -142,7 +142,10 @@ fn ask(own: SocketAddr, peer: SocketAddr, device: u32) -> io::Result<Option<(u8,
         &device.to_ne_bytes(),
         &no_cookie,
     ];
-    let kernel = socket_with(AddressFamily::NETLINK, SocketType::RAW, SocketFlags::CLOEXEC, Some(netlink::SOCK_DIAG))?;
+    let kernel = socket_with(AddressFamily::NETLINK, SocketType::RAW, SocketFlags::CLOEXEC, Some(netlink::SOCK_DIAG))
+        .map_err(|why| {
+        io::Error::other(format!("no AF_NETLINK socket, by which to ask whose a connection is: {why}"))
+    })?;
     let mut answer = [0; 512];
     rustix::io::write(&kernel, &request.concat())?;
     rustix::io::read(&kernel, &mut answer)?;

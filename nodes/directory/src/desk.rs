@@ -2,13 +2,13 @@
 //!
 //! An endpoint has no port for calls, so a replica passes hers on, once a confirmed read has shown that she still edits the story.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use alibi_base::PublicKey;
 use alibi_protocol::mail::{Answer, Ask, Failure, MAX_ANSWER_BYTES, MAX_ASK_BYTES};
 use alibi_records::keyholders::{Keepers, Keyholders, Keyring, Spare};
-use alibi_records::receipts::same_story;
+use alibi_records::receipts::{same_story, story_key};
 use alibi_records::roster::{Member, Role, Roster};
 use alibi_records::succession::Succession;
 use alibi_replica::Unavailable;
@@ -130,8 +130,10 @@ impl GetNewsroom {
         let enrolled = self.0.iter().filter_map(|key| reporters.get(key)).filter(|member| member.role == Role::Client);
         let reporters = enrolled.filter(|_| editor.as_spare().is_none()).map(|it| (it.key, it.name)).collect();
         let mut stories_with_one_key = roster.stories_with_one_key();
-        stories_with_one_key
-            .retain(|story| story.as_ref().map_or(editor.role.stories() == Some(None), |story| editor.edits(story)));
+        if let Some(hers) = editor.role.stories().flatten() {
+            let hers = BTreeSet::from_iter(hers.iter().map(|label| story_key(label)));
+            stories_with_one_key.retain(|story| story.as_deref().is_some_and(|story| hers.contains(&story_key(story))));
+        }
         Some(Newsroom {
             editor,
             bureaus,
@@ -176,5 +178,30 @@ impl AskInbox {
         }
         let Some(endpoint) = node.connected(self.endpoint) else { return Ok(None) };
         node.call(endpoint, &self, Self::TIMEOUT).await.unwrap_or(Ok(None))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use alibi_base::Identity;
+
+    use super::*;
+
+    /// To compare each story with every other would take minutes, in which the replica answers nobody.
+    #[test]
+    fn an_editor_of_many_stories_is_soon_told_which_of_hers_have_one_key() {
+        let [operator, edna, otto] = [1, 2, 3].map(|seed| Identity::from_seed([seed; 32]));
+        let hers = Vec::from_iter((0..30_000).map(|number| format!("Harbour  contracts, part {number}")));
+        let mut roster = Roster::default();
+        roster.insert(Member::editor(edna.public(), "edna".into(), Some(hers), &operator));
+        roster.insert(Member::editor(otto.public(), "otto".into(), Some(vec!["sport".into()]), &operator));
+        let told = |editor: &Identity| {
+            GetNewsroom(Vec::new()).answer(&roster, &Table::default(), &editor.public()).unwrap().stories_with_one_key
+        };
+        let began = Instant::now();
+        assert_eq!((told(&edna).len(), told(&otto)), (30_000, vec![Some("sport".into())]));
+        assert!(began.elapsed() < Duration::from_secs(30));
     }
 }
