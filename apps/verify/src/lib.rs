@@ -7,6 +7,8 @@
 mod bundle;
 mod certificate;
 mod contents;
+#[cfg(test)]
+mod known_issues;
 mod offline;
 mod outcome;
 mod pack;

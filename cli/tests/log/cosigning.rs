@@ -157,34 +157,52 @@ async fn a_log_that_was_rewritten_with_all_of_its_witnesses_gets_no_cosignature(
     warning(&room, "it holds a tree that this shard does not extend").await;
 }
 
-/// Takes any offer that starts from the size which it `holds`, and signs nothing. While it `is_mute`, its answers are lost.
-fn take_offers(listener: TcpListener, holds: &AtomicU64, is_mute: &AtomicBool) {
+struct Faults {
+    /// Whether a cosigner's answers are lost.
+    is_mute: AtomicBool,
+    /// While a web server answers for it with a page of its own: the largest size that an offer has started from.
+    paged: std::sync::Mutex<Option<u64>>,
+}
+
+impl Faults {
+    const fn new(is_mute: bool) -> Self {
+        Self { is_mute: AtomicBool::new(is_mute), paged: std::sync::Mutex::new(None) }
+    }
+}
+
+/// Takes any offer that starts from the size which it `holds`, and signs nothing.
+fn take_offers(listener: TcpListener, holds: &AtomicU64, faults: &Faults) {
     for mut line in listener.incoming().flatten() {
         let mut request = BufReader::new(&line);
         let head = (&mut request).lines().map_while(Result::ok).take_while(|header| !header.is_empty());
         let length = head.filter_map(|header| header.strip_prefix("content-length: ")?.parse().ok()).last();
         let offer = std::io::read_to_string(request.take(length.unwrap_or(0))).unwrap_or_default();
         let Some(new) = offer.split("\n\n").nth(1).and_then(|note| note.lines().nth(1)?.parse().ok()) else { continue };
+        if let Some(largest) = &mut *faults.paged.lock().unwrap() {
+            *largest = offer.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap().max(*largest);
+            write!(line, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\nBack soon").ok();
+            continue;
+        }
         let held = holds.load(Relaxed);
         let follows =
             offer.starts_with(&format!("old {held}\n")) && holds.compare_exchange(held, new, Relaxed, Relaxed).is_ok();
-        if !is_mute.load(Relaxed) {
+        if !faults.is_mute.load(Relaxed) {
             write!(line, "HTTP/1.1 {} -\r\nConnection: close\r\n\r\n{held}", if follows { 200 } else { 409 }).ok();
         }
     }
 }
 
-static NEVER: AtomicBool = AtomicBool::new(false);
+static NEVER: Faults = Faults::new(false);
 
 /// A network whose cosigner has taken an offer, and the size that it holds.
-async fn with_an_offer_taken(is_mute: &'static AtomicBool) -> (Newsroom, std::sync::Arc<AtomicU64>) {
+async fn with_an_offer_taken(faults: &'static Faults) -> (Newsroom, std::sync::Arc<AtomicU64>) {
     let mut room = Newsroom::start().await;
     room.save_session(room.reporter("old", never(&["RU"])).await, 2).await;
     let (listener, holds) = (TcpListener::bind("127.0.0.1:0").unwrap(), std::sync::Arc::new(AtomicU64::new(0)));
     let key = "example.org/cosigner+9c859227+BJq/Kt/5UWApLQ0dCIOMW7bAFE+mWlK5OvN911xSwNGD".into();
     let (cosigner, its) =
         (Cosigner { folder: PathBuf::new(), address: listener.local_addr().unwrap(), key }, holds.clone());
-    std::thread::spawn(move || take_offers(listener, &its, is_mute));
+    std::thread::spawn(move || take_offers(listener, &its, faults));
     name(&mut room, &[&cosigner]).await;
     eventually("an offer", async || (holds.load(Relaxed) > 0).then_some(())).await.unwrap();
     (room, holds)
@@ -224,13 +242,13 @@ async fn a_cosigner_is_led_on_from_pruned_records_although_the_replica_that_offe
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cosigner_is_led_on_although_its_answer_was_lost_and_those_records_were_pruned() {
-    static IS_MUTE: AtomicBool = AtomicBool::new(true);
-    let (room, holds) = with_an_offer_taken(&IS_MUTE).await;
+    static FAULTS: Faults = Faults::new(true);
+    let (room, holds) = with_an_offer_taken(&FAULTS).await;
     let held = holds.load(Relaxed);
     room.save_session(room.reporter("old", never(&["RU"])).await, 2).await;
     prune_and_go_on(&room).await;
     assert_eq!(holds.load(Relaxed), held);
-    IS_MUTE.store(false, Relaxed);
+    FAULTS.is_mute.store(false, Relaxed);
     room.alibi("audit --home editor --story new", 1);
     await_later_offer(&holds).await;
 }
@@ -249,6 +267,29 @@ async fn known_issue_a_cosigner_is_led_on_from_records_that_release_0_7_pruned()
         (is_stranded || holds.load(Relaxed) > 1).then_some(!is_stranded)
     };
     assert!(eventually("an offer's outcome", is_led_on).await.unwrap(), "a known issue");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a known issue")]
+async fn known_issue_a_cosigner_is_led_on_although_a_page_with_status_200_stood_in_for_it_during_a_prune() {
+    static FAULTS: Faults = Faults::new(false);
+    let (room, holds) = with_an_offer_taken(&FAULTS).await;
+    *FAULTS.paged.lock().unwrap() = Some(0);
+    prune_and_go_on(&room).await;
+    let is_believed = async || {
+        room.save_session(room.reporter("new", never(&["RU"])).await, 1).await;
+        room.alibi("audit --home editor --story new", 1);
+        FAULTS.paged.lock().unwrap().take_if(|old| *old > alibi_log::TILE_LEAVES)
+    };
+    let is_believed = eventually("an offer that starts past the pruned records", is_believed).await.is_ok();
+    *FAULTS.paged.lock().unwrap() = None;
+    let is_led_on = async || {
+        room.save_session(room.reporter("new", never(&["RU"])).await, 1).await;
+        room.alibi("audit --home editor --story new", 1);
+        let is_stranded = room.alibi("status --home operator", 1).contains("[cosigner_stranded]");
+        (is_stranded || holds.load(Relaxed) > alibi_log::TILE_LEAVES).then_some(!is_stranded)
+    };
+    assert!(eventually("an offer's outcome", is_led_on).await.unwrap(), "a known issue: believed, {is_believed}");
 }
 
 async fn await_later_offer(holds: &AtomicU64) {

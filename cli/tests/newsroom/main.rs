@@ -18,6 +18,7 @@ mod embedding;
 mod fetching;
 mod handing;
 mod inviting;
+mod known_issues;
 mod link;
 mod loans;
 mod locking;

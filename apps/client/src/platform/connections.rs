@@ -186,3 +186,29 @@ impl Connections {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::time::Duration;
+
+    use alibi_base::Identity;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_another_address_of_an_http_proxy_is_tried_once_the_first_has_failed() {
+        let live = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (name, first) = (live.local_addr().unwrap().to_string().leak(), "127.0.0.1:1".parse().unwrap());
+        let mut connections = Connections { proxy: Some((name, Some(first))), ..Connections::new().unwrap() };
+        let relay = Peer { key: Identity::from_seed([1; 32]).public(), address: first };
+        for link in 0..3 {
+            connections.connect(LinkId(link), relay);
+            std::thread::sleep(Duration::from_millis(100));
+            connections.receive(|_, _| ()).unwrap();
+        }
+        live.set_nonblocking(true).unwrap();
+        assert!(live.accept().is_ok(), "a known issue");
+    }
+}

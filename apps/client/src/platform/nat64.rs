@@ -85,6 +85,15 @@ impl Nat64 {
 mod tests {
     use super::*;
 
+    /// A machine that no DHCP server answers may give itself such an address, and a route that leads nowhere.
+    #[test]
+    #[should_panic(expected = "a known issue")]
+    fn known_issue_the_prefix_is_sought_once_nothing_answers_a_link_local_ipv4_address() {
+        let (mut nat64, now) = (Nat64::default(), Stamp::default());
+        nat64.follow([169, 254, 0, 1].into(), true, now);
+        assert!(nat64.ask_at > now, "a known issue");
+    }
+
     /// The results are the examples of RFC 6052, section 2.4.
     #[test]
     fn a_prefix_of_each_length_is_found_and_used() {

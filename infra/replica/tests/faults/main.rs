@@ -5,6 +5,7 @@ mod disks;
 mod epochs;
 mod failing;
 mod history;
+mod known_issues;
 mod lagging;
 mod late;
 mod measure;

@@ -14,6 +14,7 @@ mod history;
 mod home;
 mod instances;
 mod keys;
+mod known_issues;
 mod links;
 mod older;
 mod places;
