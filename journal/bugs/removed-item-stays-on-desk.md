@@ -13,3 +13,5 @@ Cases: `items/remove-only-hides-read-only-item`, `users/remove-leaves-the-named-
 **Tests.** `no_editor_answers_in_anothers_name_and_what_is_removed_is_gone`.
 
 **Cost.** None.
+
+A tester then pointed out that a killed fetch leaves a draft. A removal now destroys those too.

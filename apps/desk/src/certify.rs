@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::folder::Folder;
 use crate::memory::Memory;
-use crate::renewing::{Kept, replace};
+use crate::renewing::{Kept, outdate_nameless, replace};
 
 const ANSWER_TIME: Duration = Duration::from_secs(30);
 /// A replica may make a cosigner two offers, of 10 s each, and commits one between them.
@@ -66,9 +66,10 @@ impl<'a> Certifier<'a> {
         if let Some(outdated) = kept.take_if(|kept| self.memory.outdates(&kept.word)) {
             replace(folder, Some(&outdated), None).await?;
         }
+        outdate_nameless(folder, |word| self.memory.outdates(word))?;
         let patience = if kept.is_none() { self.begun + CLOSING_TIME } else { Instant::now() };
         while kept.as_ref().is_none_or(|kept| kept.is_retired || !kept.word.is_final())
-            && let Ok(listing) = Listing::read(&folder.path)
+            && let Some(listing) = folder.listing()?
             && let Some((certificate, word)) =
                 self.ask(listing, folder, false).await.inspect_err(|_| self.has_failed.store(true, Relaxed))?
         {

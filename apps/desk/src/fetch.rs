@@ -283,8 +283,8 @@ impl Desk {
         report.lone_key = self.lone_key_note(known).map_err(|why| report.troubles.push(why)).unwrap_or_default();
         if !report.absent.is_empty() {
             let senders = BTreeSet::from_iter(report.absent.iter().map(|it| it.sender_key));
-            let names =
-                newsroom(shards, senders.into_iter().collect()).await.map(|it| it.reporters).unwrap_or_default();
+            let names = newsroom(shards, senders.into_iter().collect()).await.context("cannot name the senders");
+            let names = names.map(|it| it.reporters).map_err(|why| report.troubles.push(why)).unwrap_or_default();
             report.absent.iter_mut().for_each(|it| it.sender = names.get(&it.sender_key).cloned());
         }
         Ok(report)

@@ -3,7 +3,9 @@
 use std::fs::File;
 use std::io::{self, Seek};
 use std::path::{Component, Path, PathBuf};
+use std::sync::OnceLock;
 
+use alibi_parcel::Renamed;
 use alibi_proof::{Speed, Waiver};
 use alibi_protocol::mail::ItemId;
 use alibi_protocol::upload::measure;
@@ -53,6 +55,7 @@ pub struct Folder {
     desk: Desk,
     id: ItemId,
     pub path: PathBuf,
+    renamed: OnceLock<Renamed>,
 }
 
 /// A path below `folder`, whatever the text.
@@ -68,7 +71,7 @@ impl Folder {
     }
 
     pub fn at(desk: &Desk, path: PathBuf, id: ItemId) -> Self {
-        Self { desk: desk.clone(), id, path }
+        Self { desk: desk.clone(), id, path, renamed: OnceLock::new() }
     }
 
     /// `None` if there is none that can be read.
@@ -89,11 +92,18 @@ impl Folder {
         Some(certificate.check(&self.desk.network, None)?).filter(is_own).ok_or(Uncertified::OtherItem)
     }
 
+    /// `None` if she has removed it or changed it, and an error if her disk cannot read it.
+    pub fn listing(&self) -> anyhow::Result<Option<Listing>> {
+        let path = self.path.join(Listing::FILE);
+        let bytes = unless_gone(std::fs::read(&path)).with_context(|| path.display().to_string())?;
+        Ok(Listing::parse(&path, &String::from_utf8_lossy(&bytes)).ok())
+    }
+
     /// The list of files that its sender signed, which needs no certificate.
     pub fn listed(&self) -> anyhow::Result<Vec<Listed>> {
         ensure!(self.path.exists(), "its folder is gone");
         ensure!(self.path.join(Listing::FILE).exists(), "its list of files is gone");
-        let signed = Listing::read(&self.path).ok().filter(|Listing { statement, files }| {
+        let signed = self.listing()?.filter(|Listing { statement, files }| {
             statement.is_signed() && statement.lists(files) && ItemId::new(&statement.sender, statement.item) == self.id
         });
         Ok(signed.context("its list of files has been changed")?.files)
@@ -105,8 +115,8 @@ impl Folder {
     }
 
     pub fn open(&self, path: &str) -> Result<File, Altered> {
-        let path =
-            inside(&self.path, &alibi_parcel::Renamed::read(&self.path).place_of(path)).map_err(io::Error::other)?;
+        let path = inside(&self.path, &self.renamed.get_or_init(|| Renamed::read(&self.path)).place_of(path))
+            .map_err(io::Error::other)?;
         path.metadata()?.is_file().then_some(()).ok_or(Altered::Changed)?;
         Ok(File::open(path)?)
     }

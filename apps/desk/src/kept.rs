@@ -91,7 +91,8 @@ impl Kept {
     }
 
     pub fn at(folder: PathBuf) -> anyhow::Result<Self> {
-        let address = read_json(&folder.join(ADDRESS)).ok().flatten().with_context(|| damaged(&folder))?;
+        let address =
+            read_json(&folder.join(ADDRESS)).with_context(|| damaged(&folder))?.with_context(|| damaged(&folder))?;
         Ok(Self { folder, address })
     }
 
@@ -172,7 +173,7 @@ impl Kept {
     }
 
     pub fn was_stored(&self) -> bool {
-        !self.folder.join(UNSTORED).exists()
+        self.folder.join(UNSTORED).try_exists().is_ok_and(|is_there| !is_there)
     }
 
     pub fn confirmed_at(&self) -> Option<String> {

@@ -73,7 +73,13 @@ impl Desk {
     }
 
     pub(crate) fn is_removed(&self, id: ItemId) -> bool {
-        self.mark_path(id, REMOVED).exists()
+        self.removal(id).unwrap_or(false)
+    }
+
+    /// The same for whoever is about to write the item.
+    pub(crate) fn removal(&self, id: ItemId) -> anyhow::Result<bool> {
+        let path = self.mark_path(id, REMOVED);
+        path.try_exists().with_context(|| path.display().to_string())
     }
 
     pub(crate) fn note_removed(&self, id: ItemId) -> anyhow::Result<()> {

@@ -91,9 +91,13 @@ impl Memory {
     /// One that cannot be read is set aside, and she is told what that costs.
     pub fn of_or_anew(desk: &Desk, troubles: &mut Vec<anyhow::Error>) -> anyhow::Result<Self> {
         let (path, aside) = (desk.data.join(FILE), desk.data.join(format!("damaged-{FILE}")));
-        if let Err(why) = read_json::<Self>(&path) {
-            std::fs::rename(&path, &aside).with_context(|| why.to_string())?;
-            let has_copy = twice::read_copy::<Self>(&path).is_some();
+        if let Err(why) = read_json::<Self>(&path).and_then(|_| twice::read::<Self>(&path)) {
+            let (has_copy, copy) = (twice::read_copy::<Self>(&path).is_some(), path.with_added_extension(twice::COPY));
+            let copy_aside =
+                if has_copy { Ok(()) } else { std::fs::rename(copy, aside.with_added_extension(twice::COPY)) };
+            unless_gone(copy_aside)
+                .and_then(|()| unless_gone(std::fs::rename(&path, &aside)))
+                .with_context(|| why.to_string())?;
             troubles.push(SetAside { why: why.into(), aside, has_copy }.into());
         }
         Self::of(desk)
@@ -175,10 +179,10 @@ impl Memory {
 }
 
 impl Desk {
-    /// Where each item may have gone last, as the last fetch read it. If that is forgotten, the next reads it again.
-    pub(crate) fn last_bureaus(&self) -> BTreeMap<ItemId, Vec<String>> {
-        let by_shard = Memory::of(self).unwrap_or_default().last_bureaus;
-        by_shard.into_iter().map(|(id, bureaus)| (id, bureaus.into_values().collect())).collect()
+    /// Where each item may have gone last, as the last fetch read it.
+    pub(crate) fn last_bureaus(&self) -> anyhow::Result<BTreeMap<ItemId, Vec<String>>> {
+        let by_shard = Memory::of(self).context("`alibi desk fetch` mends what your desk remembers")?.last_bureaus;
+        Ok(by_shard.into_iter().map(|(id, bureaus)| (id, bureaus.into_values().collect())).collect())
     }
 
     /// Has later fetches no longer fail for an item that is missing, does not open, is at risk or has lost its proof. It is still fetched if it can be.

@@ -12,8 +12,9 @@ use crate::Desk;
 use crate::certify::Certifier;
 use crate::folder::Folder;
 use crate::memory::Memory;
+use crate::renewing::{NAMELESS_ASIDE, copy_aside};
 
-const FILE: &str = "certificate-without-name.json";
+pub const FILE: &str = "certificate-without-name.json";
 
 impl Desk {
     /// Writes one in the folder of an item that she has fetched, and returns its path.
@@ -31,7 +32,12 @@ impl Desk {
             "the log no longer has all that the item's certificate shows, as after a pruning, so nothing was written"
         );
         let path = path.join(FILE);
-        files::write_durably(&path, certificate.to_json().as_bytes()).with_context(|| path.display().to_string())?;
+        let json = certificate.to_json();
+        let is_same = std::fs::read(&path).is_ok_and(|old| old == json.as_bytes());
+        let aside = if is_same { Ok(()) } else { copy_aside(&path, NAMELESS_ASIDE) };
+        aside
+            .and_then(|()| files::write_durably(&path, json.as_bytes()))
+            .with_context(|| path.display().to_string())?;
         Ok(path)
     }
 }

@@ -12,6 +12,9 @@ use anyhow::Context;
 use tokio::task::spawn_blocking;
 
 use crate::folder::Folder;
+use crate::marks::unless_gone;
+
+pub const NAMELESS_ASIDE: &str = "outdated-certificate-without-name";
 
 /// A certificate that holds.
 pub struct Kept {
@@ -61,8 +64,21 @@ pub async fn replace(folder: &Folder, old: Option<&Kept>, new: Option<Certificat
     spawn_blocking(write).await?.map(|()| new)
 }
 
+/// Sets aside the certificate without a name, if it counts too few attempts.
+pub fn outdate_nameless(folder: &Folder, is_outdated: impl Fn(&Word) -> bool) -> anyhow::Result<()> {
+    let path = folder.path.join(crate::nameless::FILE);
+    let outdate = || {
+        let certificate = Certificate::read(&unless_gone(fs::read(&path))?).ok().flatten();
+        match certificate.and_then(|it| Kept::of(it, folder)).filter(|kept| is_outdated(&kept.word)) {
+            Some(_) => copy_aside(&path, NAMELESS_ASIDE).and_then(|()| fs::remove_file(&path)),
+            None => Ok(()),
+        }
+    };
+    outdate().with_context(|| path.display().to_string())
+}
+
 /// Under the first name that starts so, and that no other certificate has.
-fn copy_aside(path: &Path, name: &str) -> io::Result<()> {
+pub fn copy_aside(path: &Path, name: &str) -> io::Result<()> {
     let bytes = match fs::read(path) {
         Err(why) if why.kind() == ErrorKind::NotFound => return Ok(()),
         bytes => bytes?,

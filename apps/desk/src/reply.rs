@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use alibi_base::{BadInput, Hash};
-use alibi_parcel::{Cover, Draft, FILES, Heading, ReplyHeading, Sources, pack};
+use alibi_parcel::{Cover, Draft, FILES, Heading, ReplyHeading, Sources, pack_without};
 use alibi_protocol::mail::{Failure, ItemId, Kind, Label};
 use alibi_records::receipts::{Day, story_key};
 use anyhow::{Context, anyhow, ensure};
@@ -77,11 +77,12 @@ impl Desk {
         }
 
         let (desk, story, recipients) = (self.clone(), item.story.clone(), vec![item.sender_key]);
+        let spares = self.spares(&newsroom)?;
         let (meant_for, successions) = (bureau.unwrap_or(&item.bureau).to_owned(), newsroom.successions);
         let seal = move || {
             let draft = Draft::begin_in(&desk.data.join(REPLIES)).with_context(|| desk.data.display().to_string())?;
             let mut parcel = File::create_new(draft.path().join(PARCEL))?;
-            let contents = pack(sources, &story, &desk.identity, &parcel)?;
+            let contents = pack_without(spares, sources, &story, &desk.identity, &parcel)?;
             let seed = desk.identity.seed();
             let hash = match is_first {
                 // Her latest item may be another by the next try.
@@ -103,7 +104,7 @@ impl Desk {
         let had_arrived = kept.was_stored();
         let due = match bureaus.iter().find(|it| Some(&*it.name) == bureau) {
             Some(named) => vec![named],
-            None => due_at(self.last_bureaus().get(&id).into_iter().flatten().chain([&item.bureau]), &bureaus).await,
+            None => due_at(self.last_bureaus()?.get(&id).into_iter().flatten().chain([&item.bureau]), &bureaus).await,
         };
         for bureau in due {
             match bureau.put(&item.story, kept.label(), Some(&parcel)).await {
@@ -160,7 +161,7 @@ impl Desk {
             report.stranded.extend(stored.map(|(_, item)| (item.id, "no bureau has an inbox")));
         }
         let ids = BTreeSet::from_iter(replies.iter().flat_map(|(kept, item)| [kept.label().id, item.id]));
-        let (ids, last_bureaus) = (Vec::from_iter(ids), self.last_bureaus());
+        let (ids, last_bureaus) = (Vec::from_iter(ids), self.last_bureaus()?);
         for bureau in connection.bureaus.iter().filter(|bureau| !silent.contains(&bureau.name)) {
             let may_lack = || format!("{} may lack replies of yours", bureau.name);
             let held = match bureau.list_items(&ids).await {

@@ -92,6 +92,16 @@ impl Desk {
         Ok(Apart { key: key.public(), is_signed: spare.is_some_and(|it| it.key == key.public()), unreached, troubles })
     }
 
+    /// The one that is enrolled, the one in her home, and the last two that have left it.
+    pub(crate) fn spares(&self, newsroom: &Newsroom) -> anyhow::Result<Vec<PublicKey>> {
+        let (at_home, replaced) =
+            (self.spare_at_home()?.map(|it| it.public()), twice::read(&self.data.join(REPLACED))?);
+        Ok([newsroom.spare.map(|it| it.key), at_home, self.apart()?, replaced.flatten()]
+            .into_iter()
+            .flatten()
+            .collect())
+    }
+
     fn spare_at_home(&self) -> anyhow::Result<Option<Identity>> {
         let path = self.home.path().join(SPARE_FILE);
         Ok(path.try_exists().map_err(|why| files::blame(&path, why))?.then(|| Identity::read(&path)).transpose()?)
@@ -103,7 +113,7 @@ impl Desk {
         let is_inside = nearest.unwrap_or_default().starts_with(self.home.path().canonicalize()?);
         ensure!(!is_inside, files::blame(out, "it is in your own folder; give one on a disk that you keep elsewhere"));
         let paths = [Home::new(out).identity_path(), out.join(SPARE_FILE)];
-        if let Some(path) = paths.iter().find(|path| path.exists()) {
+        if let Some(path) = paths.iter().find(|path| path.try_exists().unwrap_or(true)) {
             return Ok(Some(Identity::read(path)?));
         }
         match out.read_dir().map(|mut entries| entries.any(|it| it.is_ok_and(|it| it.file_name() == "network.toml"))) {

@@ -185,7 +185,7 @@ impl Taker {
         let fetched_ms = self.desk.record(id).map_or(Some(self.began_ms), |earlier| earlier.fetched_ms);
         let record = Record { item, mailbox: heading.mailbox, fetched: heading.fetched, fetched_ms };
         let is_new = self.lacks(id);
-        if is_new {
+        if is_new && !self.desk.removal(id)? {
             let draft = Draft::begin_in(&self.out).with_context(|| self.out.display().to_string())?;
             let listing = Listing { statement: contents.statement.clone(), files: contents.listed.clone() };
             write_json(&draft.path().join(Listing::FILE), &listing)?;

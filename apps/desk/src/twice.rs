@@ -26,7 +26,13 @@ pub fn read_copy<T: DeserializeOwned>(path: &Path) -> Option<T> {
 }
 
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, BadInput> {
-    read_copy(path).map_or_else(|| read_json(path), |value| Ok(Some(value)))
+    match read_copy(path).map_or_else(|| read_json(path), |value| Ok(Some(value)))? {
+        None if copy_of(path).try_exists().unwrap_or(true) => {
+            // Another program may have written it just now.
+            read_copy(path).map(Some).ok_or_else(|| files::blame(&copy_of(path), "it cannot be read, or is damaged"))
+        }
+        value => Ok(value),
+    }
 }
 
 /// Writes whichever of the two does not have this value yet.
@@ -63,5 +69,7 @@ mod tests {
             assert_eq!(read(&path).unwrap(), Some(1234));
             write(&path, &1234).unwrap();
         }
+        fs::remove_file(&path).and_then(|()| fs::write(copy_of(&path), "damaged")).unwrap();
+        assert!(read::<u32>(&path).is_err());
     }
 }

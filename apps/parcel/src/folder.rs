@@ -1,6 +1,8 @@
 //! Folders that appear whole or not at all, even across a power cut.
 
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{fs, io};
 
 use alibi_base::files;
@@ -10,6 +12,9 @@ use alibi_protocol::mail::ItemId;
 const PREFIX: &str = ".alibi-draft-";
 /// Syncs that wait side by side share the disk's commits.
 const SYNCERS: usize = 32;
+/// Each sync holds a file open, so all of a program's drafts share these turns.
+static TURNS: [Mutex<()>; 3 * SYNCERS] = [const { Mutex::new(()) }; 3 * SYNCERS];
+static NEXT_TURN: AtomicUsize = AtomicUsize::new(0);
 
 /// A hidden folder that only its owner can read. It is removed unless it is finished.
 pub struct Draft {
@@ -24,13 +29,7 @@ impl Draft {
         make_folder(parent)?;
         // No other process may find this draft before it is locked.
         let _turn = Hold::on(parent)?;
-        for entry in fs::read_dir(parent)? {
-            let entry = entry?;
-            let is_draft = entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes());
-            if is_draft && !Hold::is_on(entry.path()) {
-                destroy(&entry.path()).ok();
-            }
-        }
+        abandoned_in(parent)?.iter().for_each(|draft| _ = destroy(draft));
         let folder = std::path::absolute(parent)?.join(format!("{PREFIX}{:016x}", rand::random::<u64>()));
         system::create_private_folder(&folder)
             .map_err(|why| io::Error::new(why.kind(), files::blame(parent, why).0))?;
@@ -55,9 +54,13 @@ impl Draft {
             }
             all.push(folder);
         }
+        let sync = |path| {
+            let _turn = TURNS[NEXT_TURN.fetch_add(1, Relaxed) % TURNS.len()].lock();
+            sync(path)
+        };
         std::thread::scope(|scope| {
             let shares = all.chunks(all.len().div_ceil(SYNCERS));
-            let syncers = Vec::from_iter(shares.map(|share| scope.spawn(|| share.iter().try_for_each(sync))));
+            let syncers = Vec::from_iter(shares.map(|share| scope.spawn(move || share.iter().try_for_each(sync))));
             syncers.into_iter().try_for_each(|syncer| syncer.join().expect("it does not panic"))
         })
     }
@@ -79,6 +82,19 @@ impl Drop for Draft {
     }
 }
 
+/// Call it with the folder held.
+fn abandoned_in(parent: &Path) -> io::Result<Vec<PathBuf>> {
+    let entries = fs::read_dir(parent)?.collect::<io::Result<Vec<_>>>()?;
+    let drafts = entries.iter().filter(|entry| entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()));
+    Ok(drafts.map(fs::DirEntry::path).filter(|draft| !Hold::is_on(draft)).collect())
+}
+
+/// Destroys the drafts that crashes have left in a folder.
+pub fn sweep(parent: &Path) -> io::Result<()> {
+    let _turn = Hold::on(parent)?;
+    abandoned_in(parent)?.iter().try_for_each(|draft| destroy(draft))
+}
+
 /// Removes a folder whole and for good, even across a power cut. It needs no room on the disk.
 ///
 /// A link is not followed, so one in its place is refused.
@@ -88,9 +104,7 @@ pub fn discard(folder: &Path) -> io::Result<()> {
     }
     let draft = folder.with_file_name(format!("{PREFIX}{:08x}", rand::random::<u32>()));
     system::rename(folder, &draft)?;
-    let stays =
-        |why| io::Error::other(format!("some of it stays in {}, which you must delete: {why}", draft.display()));
-    destroy(&draft).map_err(stays)?;
+    destroy(&draft)?;
     sync(files::folder_of(folder))
 }
 
@@ -98,7 +112,9 @@ pub fn discard(folder: &Path) -> io::Result<()> {
 fn destroy(folder: &Path) -> io::Result<()> {
     let removed =
         fs::remove_dir_all(folder).or_else(|_| make_writable(folder).and_then(|()| fs::remove_dir_all(folder)));
-    removed.or_else(|why| if folder.try_exists()? { Err(why) } else { Ok(()) })
+    let stays =
+        |why| io::Error::other(format!("some of it stays in {}, which you must delete: {why}", folder.display()));
+    removed.or_else(|why| if folder.try_exists()? { Err(stays(why)) } else { Ok(()) })
 }
 
 fn make_writable(folder: &Path) -> io::Result<()> {

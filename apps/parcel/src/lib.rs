@@ -30,12 +30,12 @@ mod tests;
 
 pub use cover::{Contents, Cover, Heading, ItemHeading, ReplyHeading};
 pub use dropped::Dropped;
-pub use folder::{Draft, discard, ids_in, make_folder};
+pub use folder::{Draft, discard, ids_in, make_folder, sweep};
 pub use handing::CoverKey;
 pub use names::{FILES, MESSAGE, as_posted, name_as_text};
 pub use open::{Parcel, Unopened, lock_in};
 pub use own_key::OwnKey;
-pub use pack::{Packable, pack};
+pub use pack::{Packable, pack, pack_without};
 pub use placing::Renamed;
 pub use sources::{EMPTY_PIPE, Sources};
 pub use stages::syncing_behind;

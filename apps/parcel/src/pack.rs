@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 use std::time::SystemTime;
 
-use alibi_base::{BadInput, Hash, Home, Identity, files};
+use alibi_base::{BadInput, Hash, Home, Identity, PublicKey, files};
 use alibi_records::item::{Listed, Statement};
 use alibi_records::receipts::ItemTag;
 use sha2::{Digest, Sha256};
@@ -30,9 +30,20 @@ pub fn pack(
     sources: impl Packable,
     story: &str,
     sender: &Identity,
+    out: impl Write + Send,
+) -> anyhow::Result<Contents> {
+    pack_without(Vec::new(), sources, story, sender, out)
+}
+
+/// The same, but it also refuses these spares of hers.
+pub fn pack_without(
+    spares: Vec<PublicKey>,
+    sources: impl Packable,
+    story: &str,
+    sender: &Identity,
     mut out: impl Write + Send,
 ) -> anyhow::Result<Contents> {
-    let (body_key, own_key) = (Identity::generate(), OwnKey::new(sender, sources.home()));
+    let (body_key, own_key) = (Identity::generate(), OwnKey::new(sender, sources.home()).and_spares(spares));
     let (message, listed) = writing_behind(&mut out, |sealed| {
         let mut body = keys::sealing(&[body_key.public()], sealed)?;
         let read = writing_behind(&mut body, |plain| read_all(sources, &own_key, plain))?;

@@ -162,6 +162,8 @@ impl EditorArgs {
 }
 
 pub fn run(Command::Desk { task }: Command) -> anyhow::Result<ExitCode> {
+    #[cfg(unix)]
+    super::raise_file_limit();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     match task {
         Task::App { tray, port, no_browser, on_alert } => {

@@ -90,11 +90,12 @@ fn forward_slowly(listener: TcpListener, inbox: String) {
             let (mut far, mut answer) = (TcpStream::connect(inbox)?, Vec::new());
             let (mut asks, mut onward) = (near.try_clone()?, far.try_clone()?);
             thread::spawn(move || io::copy(&mut asks, &mut onward).and_then(|_| onward.shutdown(Shutdown::Write)));
-            far.read_to_end(&mut answer)?;
-            if answer.starts_with(alibi_inbox::roll::MARK) {
+            (&far).take(alibi_inbox::roll::MARK.len() as u64).read_to_end(&mut answer)?;
+            if answer == alibi_inbox::roll::MARK {
+                far.read_to_end(&mut answer)?;
                 thread::sleep(alibi_directory::Examine::TRYING);
             }
-            near.write_all(&answer).and_then(|()| near.shutdown(Shutdown::Write))
+            io::copy(&mut answer.chain(far), &mut near).and_then(|_| near.shutdown(Shutdown::Write))
         });
     }
 }

@@ -181,6 +181,11 @@ fn no_editor_answers_in_anothers_name_and_what_is_removed_is_gone() {
     let listed = room.run("desk list --home edna --out edna-items").ok();
     assert!(listed.contains("answered by another editor"), "{listed}");
 
+    room.run(&format!("desk reply --home edna {item} text edna/spare.key")).fails(2, "secret key");
+    fs::create_dir(room.path("stick")).unwrap();
+    room.must("desk spare --home edna --out stick/spare");
+    room.run(&format!("desk reply --home edna {item} text stick")).fails(2, "secret key");
+
     room.reply(&item, "lighthouse");
     let desk = alibi_desk::Desk::open(&Home::new(room.path("edna"))).unwrap();
     let [page, command] = [(); 2].map(|()| alibi_desk::Tray::new(&desk, room.path("edna-items")));
@@ -191,6 +196,8 @@ fn no_editor_answers_in_anothers_name_and_what_is_removed_is_gone() {
     assert_eq!(found(), 0);
 
     room.must("desk fetch --home edna");
+    let draft = room.path("edna-items/.alibi-draft-of-a-killed-fetch");
+    fs::create_dir(&draft).and_then(|()| fs::write(draft.join("message.txt"), "news")).unwrap();
     fs::set_permissions(room.path(&format!("edna-items/{item}")), fs::Permissions::from_mode(0o500)).unwrap();
     room.run(&format!("desk remove --home edna edna-items/{item}")).ok();
     assert!(["edna-items", "edna/items"].iter().all(|folder| files_under(&room.path(folder)).is_empty()));

@@ -109,6 +109,8 @@ fn a_sender_learns_of_a_disowning_and_of_its_correction_after_an_editor_has_her_
     page.tab.shows("#fallen", "have fallen");
     page.assert_clean();
     drop(page);
+    room.run_until("desk fetch --home edna --out edna-items", |ran| ran.out.contains(&timed)).fails(1, "FAILS");
+    room.run(&format!("desk dismiss --home edna {timed}")).ok();
     hand_over("second");
     assert_eq!(ids(&room.succeed("outbox --home ana")["fallen"]), [&*timed]);
     assert!(!room.shows("ana/fetched", STORY.as_bytes()));

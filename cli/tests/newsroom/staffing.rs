@@ -252,7 +252,7 @@ impl Sweep {
     }
 }
 
-/// `STAFFING_SEED` draws another sweep.
+/// `STAFFING_SEED` draws another sweep, and `STAFFING_STEPS` narrows it to the changes that it names.
 #[test]
 fn no_change_of_staff_leaves_an_item_on_one_machine_unless_status_fails() {
     let seed = std::env::var("STAFFING_SEED").map_or(1, |seed| seed.parse().unwrap());
@@ -262,6 +262,7 @@ fn no_change_of_staff_leaves_an_item_on_one_machine_unless_status_fails() {
     let mut sweep = Sweep { room, random, editors: vec![edna], machines: vec!["edna".into()], items: Vec::new() };
     let changes = [Step::Hire, Step::Leave, Step::Move, Step::LoseLaptop, Step::ReplaceSpare, Step::Restore];
     let mut steps = [&changes[..], &changes, &[Step::Post; 3]].concat();
+    steps.retain(|step| std::env::var("STAFFING_STEPS").map_or(true, |only| only.contains(&format!("{step:?}"))));
     steps.shuffle(&mut sweep.random);
     for step in [Step::Post].into_iter().chain(steps) {
         eprintln!("{step:?}");

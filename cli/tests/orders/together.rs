@@ -15,14 +15,14 @@ impl Network {
         "copy"
     }
 
-    /// Starts both together, the second with that folder, and returns which exited 0.
+    /// Starts both together, the second with that folder, and returns which exited 0 and found something to do.
     fn together(&self, one: &str, other: &str, home: &str) -> [bool; 2] {
         let commands = [one.to_owned(), format!("{other} --home {home}")];
         let ran = thread::scope(|scope| {
             commands.each_ref().map(|command| scope.spawn(|| self.say(command))).map(|it| it.join().unwrap())
         });
         assert!(ran.iter().any(|ran| ran.code == Some(0)), "{commands:?}: {ran:?}");
-        ran.map(|ran| ran.code == Some(0))
+        ran.map(|ran| ran.code == Some(0) && !ran.out.contains("Already revoked"))
     }
 }
 

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use alibi_base::{BadInput, PublicKey, files};
-use alibi_parcel::{discard, ids_in};
+use alibi_parcel::{discard, ids_in, sweep};
 use alibi_protocol::mail::ItemId;
 use alibi_records::receipts::story_key;
 use alibi_text::{Key, caseless, nearest};
@@ -224,7 +224,11 @@ impl Tray {
         let mut known = self.known.lock().expect("nothing panics");
         known.items.remove(&id);
         known.replies.retain(|_, reply| !is_hit(&reply.kept));
-        Ok(())
+        // A fetch that was killed may have left a part of it.
+        unless_gone(sweep(&self.out)).with_context(|| self.out.display().to_string())?;
+        // A reply that cannot be read may be one to this item.
+        let unread = Kept::folders(&self.desk)?.into_iter().filter(|(_, folder)| !known.replies.contains_key(folder));
+        unread.into_iter().try_for_each(|(_, folder)| Kept::at(folder).map(drop))
     }
 }
 
