@@ -3,8 +3,9 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use alibi_base::{Home, PublicKey};
+use alibi_base::{Hash, Home, PublicKey};
 use alibi_protocol::mail::{Label, Shelf};
+use alibi_protocol::upload::{Answer, Ask, Manifest};
 use serde_json::{Value, json};
 
 use crate::{Newsroom, STORY, files_under, ids};
@@ -129,9 +130,15 @@ fn a_hand_over_passes_over_no_item_in_silence_and_no_bad_one_blocks_another() {
     assert!(!room.must("desk hand-over --home fay --story harbour").contains("cannot open"));
     assert_eq!(ids(&room.fetch("gil")["items"]), [sound]);
 
-    let junk = format!("item-{}-{}.sealed", "ab".repeat(16), Shelf::of_story(STORY));
-    fs::write(room.path(&junk), "no parcel").unwrap();
-    room.must(&format!("send-file --home ana --accept-proved-content {junk}"));
+    // A reporter's own program can store a file that is no parcel under an item's name.
+    let name = format!("item-{}-{}.sealed", "ab".repeat(16), Shelf::of_story(STORY));
+    let offer = Ask::Offer { secret: Hash::ZERO, manifest: Manifest { name, size: 0, sha256: Hash::of_parts(&[]) } };
+    let (store, visit) = (alibi_inbox::Store::open(&room.path("junk")).unwrap(), Default::default());
+    crate::eventually("it is stored", || {
+        matches!(store.answer(offer.clone(), &visit), Answer::Stored(_)).then_some(()).ok_or(())
+    });
+    room.must("inbox backup --folder junk --to junk-backup");
+    room.must("inbox restore --folder site/a --stores stores.toml --from junk-backup");
     room.run("desk spare --home gil --out other-stick").fails(1, "abababab");
     room.run("desk dismiss --home gil --all").ok();
     room.must("desk spare --home gil --out other-stick");
