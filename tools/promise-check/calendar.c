@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <stdlib.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -16,4 +17,10 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = syscall(SYS_clock_gettime, clock, time);
     if (clock == CLOCK_REALTIME && days) time->tv_sec += *days * 86400L;
     return result;
+}
+
+// The kernel's stamps on packets have the true date, so each would seem to have waited for days.
+int setsockopt(int socket, int level, int name, const void *value, socklen_t length) {
+    if (level == SOL_SOCKET && name == SO_TIMESTAMPNS) return 0;
+    return syscall(SYS_setsockopt, socket, level, name, value, length);
 }
