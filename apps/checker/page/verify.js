@@ -28,13 +28,15 @@ function gather() {
   };
   // Keys are never taken from the item's folder, since whoever made that could have made them too.
   const inFolder = picked("folder").map((file) => (files.set(file.webkitRelativePath, file), file.webkitRelativePath));
-  const [file, network, disowned, permit_from] = ["file", "network", "disowned", "permit"].map((id) => picked(id).map(add)[0]);
+  const ids = ["file", "network", "disowned", "vouched", "permit"];
+  const [file, network, disowned, vouched, permit_from] = ids.map((id) => picked(id).map(add)[0]);
   const asked = {
     file: file ?? inFolder.find((path) => /^[^/]*\/certificate\.json$/.test(path)) ?? (inFolder.length ? "certificate.json" : null),
     in_folder: inFolder,
     item_files: picked("files").map((file, number) => [add(file), byId(`as-${number}`)?.value || null]),
     network,
     disowned,
+    vouched,
     permit_from,
     fingerprint: byId("fingerprint").value.trim(),
     cosigners: byId("cosigners").value.split(/\s+/).filter(Boolean),

@@ -39,7 +39,7 @@ pub struct Item<'a, F> {
 pub fn verify(
     certificate: &Certificate,
     Item { picked, folder, given }: Item<impl Files>,
-    (network, trusts_retired): (&Network, bool),
+    (network, vouched, trusts_retired): (&Network, Option<&Path>, bool),
     disowned: Option<&Disowned>,
     cosigners: &Cosigners,
     out: &mut impl Write,
@@ -50,10 +50,13 @@ pub fn verify(
     let read = |Given { path, .. }: &Given| picked.open(path).and_then(measure).map_err(|why| files::blame(path, why));
     let measured = given.iter().map(|it| it.is_claimed.then(|| read(it)).transpose()).collect::<Result<Vec<_>, _>>()?;
     let finding = |passes, caveat| Finding { passes, caveat, network: Some(network.clone()) };
-    let certified = match certificate.check(network, disowned).and_then(|it| it.require(cosigners)) {
+    let mut certified = match certificate.check(network, disowned).and_then(|it| it.require(cosigners)) {
         Ok(certified) => certified,
         Err(why) => return Ok(writeln!(out, "The certificate FAILS: {why}.").map(|()| finding(false, None))?),
     };
+    if let (true, Some(mark)) = (certified.is_by_retired_key, certified.mark) {
+        certified.is_by_retired_key = !crate::are_vouched(picked, vouched, network, &[mark])?;
+    }
     writeln!(out, "{certified}")?;
     if cosigners.are_needed() {
         writeln!(out, "Enough of your cosigners have signed a checkpoint of the log that has this item.")?;

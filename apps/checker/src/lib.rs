@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 
 use alibi_base::{BadInput, Hash, files};
 use alibi_records::receipts::Cosigners;
+use alibi_records::vouched::{Mark, Vouched};
 use alibi_records::{Disowned, Network};
 use alibi_verify::{Certificate, Checked, LaterPermit, Sealed, Trust, released_rule, verify_with};
 
@@ -33,8 +34,9 @@ const RETIRED: &str =
 const RETIRED_LIST: &str = "the key that signed it has since been retired, so it may be forged. An editor's next audit or \
     fetch writes a new list. If you have had this very file since before the change of keys, add --trust-retired";
 
-const NOT_TRUSTED: &str = "It FAILS, since only a retired key vouches for it. An editor's next audit or fetch gets the \
-    present key's word. If you have had this very file since before the change of keys, add --trust-retired.";
+const NOT_TRUSTED: &str = "It FAILS, since only a retired key vouches for it. Put the operator's present vouched.list beside \
+    network.toml. If that lacks it, an editor's next audit or fetch gets the present key's word. If you have had this very \
+    file since before the change of keys, add --trust-retired.";
 
 fn checked_against(time: &str) -> String {
     format!("Checked against the anchors that the operator had disowned by {time}.")
@@ -55,6 +57,7 @@ pub struct Request {
     pub fingerprint: Option<Hash>,
     pub permit_from: Option<PathBuf>,
     pub disowned: Option<PathBuf>,
+    pub vouched: Option<PathBuf>,
     pub cosigners: Cosigners,
     pub trust_retired: bool,
 }
@@ -72,6 +75,14 @@ fn text_of(picked: &impl Files, path: &Path) -> Result<String, BadInput> {
     let mut bytes = Vec::new();
     picked.open(path).and_then(|mut file| file.read_to_end(&mut bytes)).map_err(|why| files::blame(path, why))?;
     files::parse_text(path, &bytes)
+}
+
+/// Whether the operator's present key says that the log signed each of these before its key was retired.
+fn are_vouched(picked: &impl Files, list: Option<&Path>, network: &Network, marks: &[Mark]) -> Result<bool, BadInput> {
+    let (Some(path), mut bytes) = (list, Vec::new()) else { return Ok(false) };
+    picked.open(path).and_then(|mut file| file.read_to_end(&mut bytes)).map_err(|why| files::blame(path, why))?;
+    let list = Vouched::parse(&bytes, network.operator_key_in_force()).map_err(|why| files::blame(path, why))?;
+    Ok(list.is_some_and(|list| marks.iter().all(|mark| list.has(mark))))
 }
 
 impl Request {
@@ -102,7 +113,8 @@ impl Request {
             let Trust::Network(network) = &trust else {
                 return Err(BadInput::new("a certificate needs --network, and has no fingerprint").into());
             };
-            let (folder, trust) = (files::folder_of(&self.file), (network, self.trust_retired));
+            let (folder, trust) =
+                (files::folder_of(&self.file), (network, self.vouched.as_deref(), self.trust_retired));
             let item = certificate::Item { picked, folder, given: &self.given };
             return certificate::verify(&certificate, item, trust, disowned.as_ref(), &self.cosigners, out);
         }
@@ -111,6 +123,9 @@ impl Request {
         }
         let mut checked = verify_with(start.chain(rest), trust, later, disowned.as_ref(), self.cosigners)
             .map_err(|why| files::blame(&self.file, why))?;
+        if let (true, Some(network)) = (checked.is_by_retired_key, &checked.network) {
+            checked.is_by_retired_key = !are_vouched(picked, self.vouched.as_deref(), network, &checked.marks)?;
+        }
         let is_by_retired_key = checked.is_by_retired_key;
         // With no network.toml, a fingerprint is all that she trusts.
         checked.is_by_retired_key &= !self.trust_retired && self.network.is_some();

@@ -32,6 +32,7 @@ struct Asked {
     fingerprint: String,
     permit_from: Option<PathBuf>,
     disowned: Option<PathBuf>,
+    vouched: Option<PathBuf>,
     cosigners: Vec<String>,
     cosigners_needed: Option<usize>,
     trust_retired: bool,
@@ -79,6 +80,7 @@ impl Asked {
             fingerprint,
             permit_from,
             disowned,
+            vouched: self.vouched,
             cosigners: Cosigners::new(keys, self.cosigners_needed)?,
             trust_retired,
         })

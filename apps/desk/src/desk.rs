@@ -158,7 +158,7 @@ impl Desk {
     /// Its newsroom says which of these `reporters` are enrolled.
     pub(crate) async fn connect(&self, reporters: Vec<PublicKey>) -> anyhow::Result<Connection> {
         let shards = Shards::find(&self.network, &self.identity).await?;
-        shards.keep_keys(&self.home)?;
+        shards.keep_keys(&self.home).await?;
         let (newsroom, replicas) = (newsroom(&shards, reporters).await?, shards.directory.members());
         let node = alibi_log::roaming_caller(&self.network, &self.identity)?;
         let bureau =
@@ -186,4 +186,32 @@ pub(crate) fn json_text(value: &impl Serialize) -> serde_json::Result<String> {
 
 pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     files::write_durably(path, json_text(value)?.as_bytes()).with_context(|| path.display().to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use alibi_records::succession::NewKeys;
+
+    use super::*;
+
+    #[test]
+    fn a_list_that_another_command_has_written_under_a_new_key_is_not_called_changed() {
+        let (folder, [old, new]) = (tempfile::tempdir().unwrap(), [1, 2].map(|it| Identity::from_seed([it; 32])));
+        let (home, (name, [operator_keys, log_keys], directory, witnesses, retired)) =
+            (Home::new(folder.path()), Default::default());
+        let snapshot_keys = vec![old.public()];
+        let mut network =
+            Network { format: 1, name, operator_keys, snapshot_keys, log_keys, directory, witnesses, retired };
+        old.write(&home.identity_path()).and_then(|()| files::write_toml(&home.network_path(), &network)).unwrap();
+        let desk = Desk::open(&home).unwrap();
+        let list = Disowned::sign(&new, std::time::SystemTime::now(), 1, &Default::default());
+        files::write_toml(&desk.disowned, &list).unwrap();
+        assert!(desk.disowned().is_err());
+        network.succeed(
+            new.public(),
+            NewKeys { directory: new.public(), log: new.public(), last_day: Default::default() },
+        );
+        files::write_toml(&home.network_path(), &network).unwrap();
+        assert!(desk.disowned().unwrap().is_some());
+    }
 }

@@ -137,7 +137,9 @@ impl Session {
 
     /// Signs the editors and spares whom the operator's present key has not, and returns them.
     pub async fn sign_editors(&self) -> anyhow::Result<Vec<Member>> {
+        // It is the last step of a take-over, and the first that the nodes obey.
         self.gather_log_keys().await?;
+        self.hand_over_vouched().await?;
         let operator = self.folder.home().identity()?;
         self.order(|view| {
             let editors = Vec::from_iter(newly_signed(&view.roster, &operator));

@@ -11,7 +11,7 @@ use anyhow::Context;
 use crate::homes::Program;
 use crate::unfinished::is_unfinished;
 
-/// Laid out as `identity.key`, `network.toml`, `orders`, `keys/PUBLIC.key` and `hosts/IP/ROLE-PORT/`.
+/// Laid out as `identity.key`, `network.toml`, `volunteers.toml`, `orders`, `keys/PUBLIC.key` and `hosts/IP/ROLE-PORT/`.
 pub struct Folder {
     home: Home,
     pub network: Network,
@@ -67,8 +67,15 @@ impl Folder {
             folder.network.log_keys.push(log);
         }
         folder.expect_sealed_backups()?;
+        folder.write_for_volunteers()?;
         files::write_toml(&folder.home.network_path(), &folder.network)?;
         Ok(folder)
+    }
+
+    /// What a relay of any release reads. Release 0.8 refuses a file that retires keys, and would trust them if it did not.
+    pub(crate) fn write_for_volunteers(&self) -> anyhow::Result<()> {
+        let path = self.home.path().join("volunteers.toml");
+        files::write_toml(&path, &self.network.unretired().abridged()).with_context(|| path.display().to_string())
     }
 
     pub(crate) fn home(&self) -> &Home {
@@ -85,10 +92,15 @@ impl Folder {
         lists.into_iter().filter_map(|keys| in_use(keys)).all(|key| self.key_path(key).exists())
     }
 
+    pub(crate) fn has_later_keys_than(&self, home: &Home) -> bool {
+        let Some((_, earlier @ [_, ..])) = self.network.operator_keys.split_last() else { return false };
+        self.has_keys_in_use()
+            && Network::of(home).is_ok_and(|its| its.operator_keys.last().is_some_and(|key| earlier.contains(key)))
+    }
+
     /// Writes `network.toml` into a node's home, and the signing key in use and `archive.toml` if it needs them.
     pub(crate) fn furnish(&self, home: &Home) -> anyhow::Result<()> {
         let blame = || home.path().display().to_string();
-        files::write_toml(&home.network_path(), &self.network).with_context(blame)?;
         let name = home.path().file_name().unwrap_or_default().to_string_lossy();
         for (program, keys) in
             [(Program::Directory, &self.network.snapshot_keys), (Program::Log, &self.network.log_keys)]
@@ -97,7 +109,12 @@ impl Folder {
                 Identity::read(&self.key_path(in_use))?.write(&home.signing_key_path()).with_context(blame)?;
             }
         }
-        self.furnish_archive(home)
+        if name.starts_with(Program::Directory.name()) {
+            self.furnish_vouched(home)?;
+        }
+        self.furnish_archive(home)?;
+        // It comes last, since it shows whether the home has the present keys.
+        files::write_toml(&home.network_path(), &self.network).with_context(blame)
     }
 }
 

@@ -180,6 +180,8 @@ impl Locked {
     }
 
     /// Moves every home to where it belongs, by `network.toml` and the roster as the folder last saw it.
+    ///
+    /// Those of a copy that was given another's new keys get them too.
     pub fn settle(&self) -> anyhow::Result<()> {
         let (orders, hosts) = (self.orders()?, self.hosts());
         let named = [&self.network.directory_peers(), self.witnesses()].concat().into_iter().map(|peer| peer.key);
@@ -193,6 +195,8 @@ impl Locked {
                 } else if enrolled.contains(&key) && homes.root != hosts.root {
                     self.furnish(&home)?;
                     move_home(&home, &hosts.root.join(home.path().strip_prefix(&homes.root)?))?;
+                } else if enrolled.contains(&key) && self.has_later_keys_than(&home) {
+                    self.furnish(&home)?;
                 }
             }
         }

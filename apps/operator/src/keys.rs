@@ -76,6 +76,10 @@ impl Session {
         Ok(self.folder.keys_if_obeyed(&ledger.done).map(drop)?)
     }
 
+    async fn is_obeyed(&self) -> anyhow::Result<bool> {
+        self.check_keys().await.map(|()| true).or_else(|why| if why.is::<Denied>() { Ok(false) } else { Err(why) })
+    }
+
     /// The same, for a command without which the directory may never answer. Silence says nothing.
     pub(crate) async fn check_keys_by(&self, copy: Option<&Path>, replicas: &[Peer]) -> anyhow::Result<()> {
         let ask = async |replica: &Peer| self.node.call(*replica, &ListedKeys, ASK_TIME).await.ok();
@@ -91,16 +95,6 @@ impl Session {
         }
         let own = Network::of(self.folder.home())?;
         Ok(lists.iter().flatten().all(|listed| has_all(&own, listed)).then_some(()).ok_or_else(outdated)?)
-    }
-
-    /// Those of these replicas that have yet to restart with the keys in use.
-    pub(crate) async fn with_retired_keys(&self, replicas: impl Iterator<Item = Peer>) -> Vec<(Peer, Day)> {
-        let ask = async |replica: Peer| {
-            let listed = self.node.call(replica, &ListedKeys, ASK_TIME).await.ok()?;
-            Some((replica, self.folder.network.last_day_of(crate::folder::in_use(&listed)?)?))
-        };
-        let asked = replicas.filter(|_| self.folder.network.has_retired_keys());
-        join_all(asked.map(ask)).await.into_iter().flatten().collect()
     }
 
     /// Whether some other copy has changed the keys, although the directory's hosts have no later file than this one.
@@ -122,7 +116,10 @@ pub enum Changed {
     /// It finished one that was cut short, and made no second.
     Resumed,
     /// This folder's key was retired. So no node obeys its new one before that has the new `network.toml`.
-    TakenOver,
+    TakenOver {
+        /// If not, nothing shows what the log signed since the change before.
+        has_witnesses: bool,
+    },
 }
 
 impl Folder {
@@ -134,9 +131,10 @@ impl Folder {
         let (mark, pairs) = (folder.home().path().join(CHANGING), folder.network.snapshot_keys.len());
         let (boot, session) = (alibi_net::clock::boot_id()?, || Session::open(Self::open(self.home().path())?));
         if may_take_over && (folder.is_retired()? || !mark.exists() && session()?.is_ousted().await) {
-            let history =
-                Session::with_key(Self::open(self.home().path())?, &folder.home().identity()?)?.history().await?;
-            return folder.take_over(&history).map(|()| tell(Changed::TakenOver, folder.last_day()));
+            let session = Session::with_key(Self::open(self.home().path())?, &folder.home().identity()?)?;
+            let has_witnesses = folder.take_over(&session).await?;
+            tell(Changed::TakenOver { has_witnesses }, folder.last_day());
+            return Ok(());
         }
         let earlier = mark.exists().then(|| files::read_toml::<Changing>(&mark)).transpose()?;
         let earlier = earlier.filter(|it| it.told_in.as_ref().is_none_or(|told_in| *told_in == boot));
@@ -150,12 +148,20 @@ impl Folder {
                 Some(key) => Identity::read(&folder.key_path(&key))?,
                 None => {
                     session.present_keys().await?;
-                    session.check_witnesses_are_settled().await?;
+                    session.check_directory_list().await?;
+                    folder.catch_up_with(&session.settled_witnesses().await?)?;
+                    session.learn_host_keys().await??;
                     folder.new_key()?
                 }
             };
             let today = session.directory.disowned().await.ok().and_then(|it| it.as_of.parse().ok());
             let keys = folder.signing_keys_after(&successor, today)?;
+            // Once the directory has taken the order, whoever has the log's key could add to the list.
+            if operator.is_none() || session.is_obeyed().await? {
+                let mut vouched = session.vouched_so_far(&[]).await?;
+                vouched.add(session.signed_so_far().await?);
+                folder.close_vouched(&vouched, &successor)?;
+            }
             operator = Some(successor.public());
             files::write_toml(&mark, &Changing { from, operator, told_in: None })?;
             let (keys, history) = session
@@ -166,7 +172,11 @@ impl Folder {
         }
         let session = session()?;
         session.present_keys().await?;
+        session.learn_host_keys().await??;
+        session.hand_over_vouched().await?;
         session.hand_over_key().await?;
+        // Whoever gets a copy of the folder from now on has that key, and must not be the first to show it.
+        session.learn_host_keys().await??;
         tell(if earlier.is_some() { Changed::Resumed } else { Changed::Anew }, folder.last_day());
         files::write_toml(&mark, &Changing { from, operator, told_in: Some(boot) })?;
         // From here on the same command is a new order, so nothing may follow, not even a sync.
@@ -251,6 +261,7 @@ impl Locked {
     fn list_keys(&mut self, operator: &Identity, keys: NewKeys, history: &History) -> anyhow::Result<()> {
         let nodes = String::from_iter(self.hosts().with_keys()?.iter().map(|(key, _)| format!("{key}\n")));
         files::write_durably(&self.home().path().join(EARLIER_NODES), nodes.as_bytes())?;
+        self.take_up_vouched(operator.public())?;
         self.publish(|network| {
             network.succeed(operator.public(), keys);
             history.add_to(network);
@@ -260,8 +271,14 @@ impl Locked {
     }
 
     /// It needs nobody's leave. Only whoever can put a `network.toml` on the hosts gains anything by it.
-    fn take_over(&mut self, history: &History) -> anyhow::Result<()> {
-        let operator = self.new_key()?;
-        self.list_keys(&operator, self.signing_keys_after(&operator, None)?, history)
+    ///
+    /// Returns whether the witnesses answered. It cannot wait for them, since only a folder that has taken over can found others.
+    async fn take_over(&mut self, session: &Session) -> anyhow::Result<bool> {
+        let (history, signed) = tokio::join!(session.history(), session.signed_so_far());
+        let (history, operator, has_witnesses) = (history?, self.new_key()?, signed.is_ok());
+        let mut vouched = session.vouched_so_far(&history.successions).await?;
+        vouched.add(signed.into_iter().flatten());
+        self.close_vouched(&vouched, &operator)?;
+        self.list_keys(&operator, self.signing_keys_after(&operator, None)?, &history).map(|()| has_witnesses)
     }
 }

@@ -10,6 +10,7 @@ mod editors;
 mod folder;
 mod history;
 mod homes;
+mod host_keys;
 mod instances;
 mod keys;
 mod layout;
@@ -32,6 +33,7 @@ mod strays;
 mod succession;
 mod surveys;
 mod unfinished;
+mod vouching;
 mod witnesses;
 
 pub use backups::Trust;

@@ -50,6 +50,7 @@ impl Locked {
     pub fn publish(&mut self, change: impl FnOnce(&mut Network)) -> anyhow::Result<()> {
         change(&mut self.folder.network);
         self.hosts().all()?.iter().try_for_each(|home| self.furnish(home))?;
+        self.write_for_volunteers()?;
         let path = self.home().network_path();
         files::write_toml(&path, &self.network).with_context(|| path.display().to_string())
     }

@@ -92,7 +92,7 @@ impl Session {
     }
 
     /// Refuses a folder that has missed a change of the directory's replicas. Silence says nothing.
-    async fn check_directory_list(&self) -> anyhow::Result<()> {
+    pub(crate) async fn check_directory_list(&self) -> anyhow::Result<()> {
         let Ok(reading) = self.witnesses()?.read(GroupName::Directory, ASK_TIME).await else { return Ok(()) };
         match self.folder.unknown_voter(&self.group(None).await?, &reading.groups()) {
             Some(voter) => bail!(BadInput(format!("{}: {OLD_LIST}", voter.address))),

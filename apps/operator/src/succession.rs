@@ -7,6 +7,7 @@ use alibi_directory::{Order, PUBLISH_INTERVAL};
 use alibi_records::Disowned;
 use alibi_records::roster::Member;
 use alibi_records::succession::NewKeys;
+use alibi_records::witness::WitnessSet;
 use anyhow::{Context, ensure};
 use tokio::time::sleep;
 
@@ -16,6 +17,8 @@ use crate::session::Denied;
 use crate::{Folder, Session};
 
 const HALF_CHANGED: &str = "the keys may be half changed: run this again before any other command";
+const NOT_TAKEN: &str = "the directory still signs with its retired key, so the keys may be half changed: run this again before \
+                         any other command. If that fails too, first copy network.toml and signing.key to its hosts, and restart them";
 const SIGNING_TIME: Duration = Duration::from_secs(30);
 
 impl Session {
@@ -56,11 +59,11 @@ impl Session {
     /// is signed again too.
     pub(crate) async fn hand_over_key(&self) -> anyhow::Result<()> {
         let key = in_use(&self.folder.network.snapshot_keys).context("network.toml lists too few `snapshot_keys`")?;
-        let secret = Identity::read(&self.folder.key_path(key))?;
-        self.directory.hand_over(&secret).await.map_err(|why| self.refusal(why).context(HALF_CHANGED))?;
+        let sealed = self.folder.seal_to_hosts(&Identity::read(&self.folder.key_path(key))?)?;
+        self.directory.hand_over(sealed).await.map_err(|why| self.refusal(why).context(HALF_CHANGED))?;
         let give_up = Instant::now() + SIGNING_TIME;
         while self.read_and_record().await?.0.head.is_some_and(|head| head.verify(&[*key]).is_err()) {
-            ensure!(Instant::now() < give_up, "the directory still signs with its retired key, so {HALF_CHANGED}");
+            ensure!(Instant::now() < give_up, "{NOT_TAKEN}");
             sleep(PUBLISH_INTERVAL / 2).await;
         }
         let list = Disowned::path_beside(&self.folder.home().network_path());
@@ -70,8 +73,8 @@ impl Session {
         Ok(())
     }
 
-    /// A change that waits was signed by the key that is about to be retired.
-    pub(crate) async fn check_witnesses_are_settled(&self) -> anyhow::Result<()> {
+    /// A change that waits was signed by the key that is about to be retired. Returns the set in force.
+    pub(crate) async fn settled_witnesses(&self) -> anyhow::Result<WitnessSet> {
         let (in_force, named) = (self.registers().await?.set, self.folder.network.witnesses.as_ref());
         let named = named.context("network.toml names no witnesses")?;
         ensure!(
@@ -80,6 +83,6 @@ impl Session {
                 "a change of the witnesses waits: start the new ones, or give it up, and then run this again"
             )
         );
-        Ok(())
+        Ok(in_force)
     }
 }

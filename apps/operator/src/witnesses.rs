@@ -182,6 +182,11 @@ impl Locked {
 
     /// Names a set that was seen to serve, and retires the homes of all other witnesses.
     fn take_up(&mut self, set: &WitnessSet) -> anyhow::Result<()> {
+        let is_hers = self.network.operator_keys.iter().any(|key| set.is_by(key));
+        ensure!(
+            is_hers,
+            BadInput::new("no key of this folder's has named the witnesses: copy a node's network.toml here")
+        );
         let housed = self.network.witnesses.iter().chain([set]).flat_map(|it| it.members.iter().chain(&it.previous));
         self.record(|orders| orders.gone.extend(housed.map(|old| old.key).filter(|key| !set.has(key))))?;
         if self.network.witnesses.as_ref() != Some(set) || self.awaits(set) {
@@ -193,7 +198,7 @@ impl Locked {
     }
 
     /// The same, unless `network.toml` names a change that is still to come.
-    fn catch_up_with(&mut self, in_force: &WitnessSet) -> anyhow::Result<()> {
+    pub(crate) fn catch_up_with(&mut self, in_force: &WitnessSet) -> anyhow::Result<()> {
         let named = self.network.witnesses.as_ref().map(WitnessSet::age);
         if named <= Some(in_force.age()) { self.take_up(in_force) } else { Ok(()) }
     }

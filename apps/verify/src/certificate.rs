@@ -10,6 +10,7 @@ use alibi_proof::{Borders, Reason, Speed};
 use alibi_records::footing::Footing;
 use alibi_records::item::{Listed, Statement};
 use alibi_records::receipts::{Attempts, Checkpoint, Content, Cosigners, Doubt, Link};
+use alibi_records::vouched::Mark;
 use alibi_records::word::{Fall, SignedWord, Word, Worst, released};
 use alibi_records::{Disowned, Network};
 use serde::de::DeserializeOwned;
@@ -57,6 +58,8 @@ pub struct Certified<'a> {
     /// One whose tree has the item. Its cosignatures are left to [`Self::require`].
     pub checkpoint: Option<&'a Checkpoint>,
     pub is_by_retired_key: bool,
+    /// `None` for the word of a release before 0.9.
+    pub mark: Option<Mark>,
     certificate: &'a Certificate,
 }
 
@@ -165,7 +168,14 @@ impl Certificate {
         word.circuits.iter().try_for_each(|worst| judge(&word, worst)).map_err(Uncertified::Unproved)?;
         let checkpoint = self.cosigned.as_ref().map(|it| it.check(&word, network).ok_or(Uncertified::NotInCheckpoint));
         let checkpoint = checkpoint.transpose()?;
-        heed_disowned(&word, disowned).map(|()| Certified { word, checkpoint, is_by_retired_key, certificate: self })
+        let mark = if let LogsWord::Present(signed) = &self.log { signed.mark(network) } else { None };
+        heed_disowned(&word, disowned).map(|()| Certified {
+            word,
+            checkpoint,
+            is_by_retired_key,
+            mark,
+            certificate: self,
+        })
     }
 }
 

@@ -1,6 +1,6 @@
 //! Checking a file of exported receipts, or a bundle, with no network.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io::{BufRead, Read};
 
 use alibi_base::{BadInput, Hash, PublicKey};
@@ -8,6 +8,7 @@ use alibi_proof::{Reason, Speed, Verdict};
 use alibi_records::receipts::{
     Body, Circuit, Claim, ClaimId, Cosigners, Day, Filter, Line, Matcher, Permit, Run, SessionId, Verified, Verifier,
 };
+use alibi_records::vouched::Mark;
 use alibi_records::{Disowned, Network};
 use foldhash::HashMap;
 use rayon::prelude::*;
@@ -46,6 +47,8 @@ pub struct Checked {
     pub waived: alibi_proof::Waiver,
     /// Whether only a key of the log's that has since been retired vouches for some line, or for a permit.
     pub is_by_retired_key: bool,
+    /// All that such keys have signed of it.
+    pub marks: Vec<Mark>,
     /// The first few round trips, each with its stages.
     pub described: Vec<String>,
     pub failed: u64,
@@ -177,9 +180,10 @@ pub fn verify_with(
         }
     };
     let (present, permits) = (network.unretired(), header.iter().flat_map(|it| it.permit.iter().zip([&it.scope])));
-    checked.is_by_retired_key = permits
-        .chain(later.iter().map(|it| (&it.permit, &it.scope)))
-        .any(|(permit, scope)| !permit.is_for(scope, &present));
+    let permits = permits.chain(later.iter().map(|it| (&it.permit, &it.scope)));
+    let retired = permits.filter(|(permit, scope)| !permit.is_for(scope, &present));
+    checked.marks = retired.filter_map(|(permit, scope)| permit.mark(scope, &network)).collect();
+    let mut by_retired_keys = HashSet::new();
     let (mut opened, mut some) = match header.map(|header| Opened::new(header, later, &first.1, &network)) {
         Some(Ok(opened)) => (Some(opened), Vec::new()),
         Some(Err(why)) => return Ok(Checked::failing(first.0, why)),
@@ -198,7 +202,9 @@ pub fn verify_with(
         let results: Vec<_> = some.par_chunks(LINES_A_BATCH).flat_map_iter(|some| verify(&verifier, some)).collect();
         for ((number, text), result) in some.drain(..).zip(results) {
             let mut objection = None;
-            checked.is_by_retired_key |= result.as_ref().is_ok_and(|line| line.is_by_retired_key);
+            if let Ok(Verified { checkpoint, is_by_retired_key: true, .. }) = &result {
+                by_retired_keys.insert(checkpoint.clone());
+            }
             if let Ok(Verified { circuit, record, roots, receipt: Some((claim, verdict)), .. }) = &result {
                 objection =
                     disowned.and_then(|list| list.objection(circuit.context(), record.day, |key| roots.get(key)));
@@ -228,6 +234,8 @@ pub fn verify_with(
             result.unwrap_or_else(|why| checked.fail(number, why));
         }
     }
+    checked.marks.extend(by_retired_keys.iter().map(|it| it.mark(verifier.network()).expect("it was verified")));
+    checked.is_by_retired_key = !checked.marks.is_empty();
     // Until here, nothing has shown that the keys were the network's.
     if opened.as_ref().zip(fingerprint).is_some_and(|(opened, trusted)| opened.chain.hash() != trusted) {
         return Ok(Checked::failing(lines.number, "this is not the bundle that has that fingerprint"));

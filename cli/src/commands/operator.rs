@@ -476,8 +476,14 @@ fn tell_of_keys(changed: Changed, last_day: alibi_records::receipts::Day) {
     println!("Copy this folder somewhere safe now: older copies of it can no longer give orders.");
     println!("Copy network.toml and signing.key from each node's home to its host, and restart them in turn.");
     println!("Do that by the end of {last_day}, UTC: the log's retired key vouches for nothing later.");
+    println!("Give network.toml and vouched.list to outsiders who verify, and the log's new key to any cosigner.");
     println!("Older copies still have each node's own key. `alibi status` names the nodes to replace.");
-    if changed == Changed::TakenOver {
+    if changed == (Changed::TakenOver { has_witnesses: false }) {
+        println!(
+            "The witnesses did not answer, so what the log signed since the change before now needs --trust-retired."
+        );
+    }
+    if matches!(changed, Changed::TakenOver { .. }) {
         println!(
             "The nodes obey this folder only from then on. Then check `alibi admin members`, and run `alibi admin sign-editors`."
         );

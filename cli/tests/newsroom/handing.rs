@@ -189,9 +189,12 @@ fn items_and_replies_go_after_a_change_of_keys_to_people_who_have_either_file() 
     room.fetched_item("rope");
     assert_eq!(room.replies(), ["first", "second"]);
 
-    // A certificate of a retired key fails, until the log has the new one and a fetch renews it. Edna was given no new file.
+    // A certificate of a retired key needs the operator's list, until the log has the new key and a fetch renews it. Edna was
+    // given no new file.
     let verify = |who| format!("verify {who}-items/{before}/certificate.json --network {who}/network.toml");
-    for verify in ["edna", "fay"].map(verify) {
+    assert!(!room.run(&verify("edna")).ok().contains("retired"));
+    for (who, verify) in ["edna", "fay"].map(|who| (who, verify(who))) {
+        fs::remove_file(room.path(&format!("{who}/vouched.list"))).unwrap();
         room.run(&verify).fails(1, "only a retired key");
         assert!(room.run(&format!("{verify} --trust-retired")).ok().contains("since been retired"));
     }

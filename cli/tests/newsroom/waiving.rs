@@ -79,8 +79,17 @@ pub fn forget<T>(room: &Newsroom, work: impl FnOnce() -> T) -> T {
 fn caveat(room: &Newsroom, name: &str) -> String {
     let (file, network) = (room.path(name), Some(room.path("edna/network.toml")));
     let (given, fingerprint, permit_from, disowned, cosigners, trust_retired) = Default::default();
-    let request =
-        alibi_checker::Request { file, given, network, fingerprint, permit_from, disowned, cosigners, trust_retired };
+    let request = alibi_checker::Request {
+        file,
+        given,
+        network,
+        fingerprint,
+        permit_from,
+        disowned,
+        vouched: None,
+        cosigners,
+        trust_retired,
+    };
     let finding = request.check(&Disk, &mut io::sink()).unwrap();
     assert!(finding.passes);
     finding.caveat.unwrap_or_default()

@@ -2,6 +2,8 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod cosigner;
+mod drills;
 mod following;
 mod grown;
 mod killed;
@@ -11,6 +13,7 @@ mod registered;
 mod replacing;
 mod restored;
 mod retired;
+mod running;
 mod shards;
 mod status;
 mod together;

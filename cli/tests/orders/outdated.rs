@@ -92,6 +92,7 @@ fn a_folder_that_missed_a_new_replica_of_the_directory_is_told_so_and_removes_no
     network.say(&format!("{replace} 60")).ok();
     network.say(&format!("status --home {copy}")).fails(1, "network.toml lacks");
     network.say(&format!("admin remove-replica {address} --home {copy}")).fails(2, "network.toml lacks");
+    network.say(&format!("admin change-keys --home {copy}")).fails(2, "network.toml lacks");
 }
 
 #[test]

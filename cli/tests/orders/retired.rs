@@ -30,7 +30,16 @@ impl Network {
         listed.chain([self.path(folder).join("identity.key")]).flat_map(|it| Identity::read(&it)).collect()
     }
 
-    fn restore_log(&mut self, source: &str) -> Ran {
+    /// The replicas keep the tree, and an index if there are items.
+    pub fn await_archive(&self, kept: usize) {
+        eventually("the replicas have only the tree", || {
+            let probe = format!("probe-{}", rand::random::<u32>());
+            self.say(&format!("admin backup {probe}")).ok();
+            (self.path(&probe).join("log-0/files").read_dir().unwrap().count() == kept).then_some(()).ok_or(())
+        });
+    }
+
+    pub fn restore_log(&mut self, source: &str) -> Ran {
         LOG_PORTS.iter().for_each(|port| self.kill(&format!("log-{port}")));
         self.say(&format!("admin restore {source} --group log-0"))
     }
@@ -91,13 +100,8 @@ fn known_issue_a_copy_of_the_folder_has_no_enrolled_nodes_key_after_a_change_of_
     assert!(!network.say("admin members").ok().contains(&his.to_string()), "a known issue");
 }
 
-/// The runbook's steps.
-#[test]
-fn once_the_nodes_that_status_names_are_replaced_a_copy_of_the_folder_has_no_enrolled_key() {
-    let (mut network, copy) = after_a_change_of_keys();
-    network.join("ana");
-    network.add_editor("eve");
-    network.prove("ana", "harbour", "before");
+/// By the runbook's steps. That copy of the folder then has no enrolled key.
+pub fn replace_every_node(network: &mut Network, copy: &str) {
     let others = [WITNESS, "planner-7200", "relay-7300", "endpoint-7400"].map(String::from);
     let replicas = [DIRECTORY_PORTS.map(|it| ("directory", it)), LOG_PORTS.map(|it| ("log", it))].concat();
     let names = Vec::from_iter(replicas.iter().map(|(role, port)| format!("{role}-{port}")).chain(others.clone()));
@@ -141,6 +145,15 @@ fn once_the_nodes_that_status_names_are_replaced_a_copy_of_the_folder_has_no_enr
     let peers = [keys.directory_peers(), witnesses.members.clone()].concat();
     let listed = members + &String::from_iter(peers.iter().map(|peer| peer.key.to_string()));
     assert!(his.iter().all(|key| !listed.contains(&key.to_string())), "{listed}");
+}
+
+#[test]
+fn once_the_nodes_that_status_names_are_replaced_a_copy_of_the_folder_has_no_enrolled_key() {
+    let (mut network, copy) = after_a_change_of_keys();
+    network.join("ana");
+    network.add_editor("eve");
+    network.prove("ana", "harbour", "before");
+    replace_every_node(&mut network, copy);
     fs::copy(network.path(FOLDER).join("network.toml"), network.path("eve/network.toml")).unwrap();
     eventually("a send", || Some(network.send("ana", "port", "after")).filter(|it| it.code == Some(0)).ok_or(()));
     assert!(network.say("audit --home eve --story harbour").ok().contains("1 Proved"));
@@ -159,11 +172,7 @@ fn a_retired_key_of_the_log_opens_no_later_object_of_the_archive_and_the_earlier
     let archive = |network: &mut Network, story| {
         network.restart_log();
         eventually("a send", || Some(network.send("ana", story, "hello")).filter(|it| it.code == Some(0)).ok_or(()));
-        eventually("the replicas have only the tree", || {
-            let probe = format!("probe-{}", rand::random::<u32>());
-            network.say(&format!("admin backup {probe}")).ok();
-            (network.path(&probe).join("log-0/files").read_dir().unwrap().count() == 1).then_some(()).ok_or(())
-        });
+        network.await_archive(1);
         objects_in(&stores[0])
     };
     let earlier = archive(&mut network, "before");

@@ -208,6 +208,8 @@ pub enum Ask {
         story: Shelf,
         file: UploadId,
     },
+    /// For its endpoint: the inbox's release, as text.
+    Release,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -257,6 +259,7 @@ impl Ask {
             Self::Put { story, label, .. } => label.kind != Kind::Item && edits(story),
             Self::ReadItem { story, .. } | Self::ReadLock { story, .. } => edits(story),
             Self::List(Search::Items(_) | Search::Mailbox(_)) | Self::Read { .. } | Self::Inspect(_) => true,
+            Self::Release => false,
         }
     }
 

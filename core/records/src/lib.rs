@@ -24,6 +24,7 @@ mod stored;
 pub mod succession;
 pub mod verdict;
 pub mod volunteers;
+pub mod vouched;
 pub mod witness;
 pub mod word;
 

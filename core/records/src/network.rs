@@ -82,11 +82,19 @@ impl Network {
         if network.format != Self::FORMAT {
             return Err(files::blame(path, format!("format {} is not {}", network.format, Self::FORMAT)));
         }
+        if network.witnesses.as_ref().is_some_and(|set| !network.operator_keys.iter().any(|key| set.is_by(key))) {
+            return Err(files::blame(path, "it is damaged: none of its `operator_keys` has signed its `witnesses`"));
+        }
         Ok(network)
     }
 
     pub fn of(home: &Home) -> Result<Self, BadInput> {
         Self::read(&home.network_path())
+    }
+
+    /// The one key that the operator's word needs now.
+    pub fn operator_key_in_force(&self) -> &[PublicKey] {
+        &self.operator_keys[self.operator_keys.len().saturating_sub(1)..]
     }
 
     /// Those that vouch for the present. The others vouch only for snapshots that the log has judged receipts by.

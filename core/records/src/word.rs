@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::receipts::{Attempts, Content, Day, Doubt, ItemTag, Link};
 use crate::snapshot::Entry;
 use crate::verdict::Testimony;
+use crate::vouched::Mark;
 use crate::{Disowned, Network};
 
 const PURPOSE: &str = "alibi word on an item 2";
@@ -189,13 +190,12 @@ impl Word {
 
 impl SignedWord {
     pub fn verify(&self, network: &Network) -> Option<&Word> {
-        is_the_logs(network, PURPOSE, &self.word, &self.signature).then_some(&self.word)
+        self.mark(network).map(|_| &self.word)
     }
-}
 
-fn is_the_logs(network: &Network, purpose: &str, word: &impl Serialize, signature: &Signature) -> bool {
-    let signed = codec::encode(word);
-    network.log_keys.iter().any(|key| key.verifies(purpose, &signed, signature))
+    pub fn mark(&self, network: &Network) -> Option<Mark> {
+        network.mark_of(PURPOSE, &codec::encode(&self.word), &self.signature)
+    }
 }
 
 impl Way {

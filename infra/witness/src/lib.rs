@@ -13,6 +13,7 @@ mod notes;
 mod quorum;
 mod registers;
 mod released;
+mod running;
 mod server;
 mod store;
 mod superseded;
@@ -20,6 +21,7 @@ mod writer;
 
 pub use client::Witnesses;
 pub use notes::{Note, Reader, Topic};
+pub use running::{GetRunning, Running};
 pub use server::{Config, Server, create, run, spend, trial};
 pub use superseded::Superseded;
 pub use writer::{Proposal, Writer};

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufReader, ErrorKind, Read};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::system::AtOffset;
@@ -20,8 +20,9 @@ use crate::notes::{Add, Batch, Cursor, Page, Recall, Topic, Wanted};
 use crate::store;
 
 const FORMAT: u32 = 1;
+pub(crate) const NOTES: &str = "notes";
 /// Beside the notes: a length to which they have been synced. So a file that is cut short or gone does not pass for torn.
-const LENGTH: &str = "notes-length";
+pub(crate) const LENGTH: &str = "notes-length";
 /// A record's length and its checksum.
 const RECORD_HEAD_BYTES: u64 = 8;
 const REREAD_EVERY: Duration = Duration::from_secs(1);
@@ -42,7 +43,7 @@ pub(crate) struct Notebook {
     /// Strangers may ask, so all questions together use one thread.
     asking: Arc<Semaphore>,
     copied: Mutex<BTreeMap<PublicKey, Cursor>>,
-    damage: OnceLock<String>,
+    damage: Mutex<Option<String>>,
 }
 
 #[derive(Default)]
@@ -57,7 +58,7 @@ impl Notebook {
     /// Reads the whole file, and fails if it is damaged or gone.
     pub fn open(data: &Path) -> io::Result<Arc<Self>> {
         let synced = store::read(&data.join(LENGTH))?.unwrap_or(0);
-        let (path, header) = (data.join("notes"), checksummed::header(FORMAT));
+        let (path, header) = (data.join(NOTES), checksummed::header(FORMAT));
         if synced == 0 {
             files::write_if_missing(&path, &header)?;
         }
@@ -70,7 +71,7 @@ impl Notebook {
             pen: Mutex::default(),
             asking: Semaphore::new(1).into(),
             copied: Mutex::default(),
-            damage: OnceLock::new(),
+            damage: Mutex::default(),
         };
         let (mut file, mut start, mut unsynced) = (book.reader()?, Vec::new(), Vec::new());
         file.by_ref().take(header.len() as u64).read_to_end(&mut start).map_err(|why| book.blame(why))?;
@@ -103,7 +104,8 @@ impl Notebook {
                 if end != recorded {
                     book.record_length(end)?;
                 }
-                book.read(None, from)
+                let is_in_doubt = book.damage.lock().is_some();
+                if is_in_doubt { book.read_whole() } else { book.read(None, from) }
             };
             match spawn_blocking(reread).await.map_err(io::Error::from).flatten() {
                 Ok(page) => (from, recorded) = (if page.is_last { Cursor::default() } else { page.next }, end),
@@ -112,13 +114,24 @@ impl Notebook {
         }
     }
 
+    /// A read that failed once may work the next time. Returns the last page.
+    fn read_whole(&self) -> io::Result<Page> {
+        let mut page = self.read(None, Cursor::default())?;
+        while !page.is_last {
+            page = self.read(None, page.next)?;
+        }
+        tracing::warn!("its notes are whole after all");
+        *self.damage.lock() = None;
+        Ok(page)
+    }
+
     fn record_length(&self, end: u64) -> io::Result<()> {
         store::write(&self.path.with_file_name(LENGTH), &end)
     }
 
-    /// Fails once the file was found damaged. The witness then answers nobody, so that it is replaced, and not copied from.
+    /// Fails while the file cannot be read whole. The witness then answers nobody, so that it is replaced, and not copied from.
     pub fn check(&self) -> io::Result<()> {
-        self.damage.get().map_or(Ok(()), |why| Err(io::Error::other(why.clone())))
+        self.damage.lock().clone().map_or(Ok(()), |why| Err(io::Error::other(why)))
     }
 
     /// Returns once they are on disk.
@@ -223,13 +236,14 @@ impl Notebook {
     }
 
     fn blame(&self, why: io::Error) -> io::Error {
+        let is_the_disks = store::is_the_disks(&why);
         let why = match why.kind() {
             ErrorKind::NotFound => store::lost(&self.path, "it is missing"),
             ErrorKind::InvalidData => store::lost(&self.path, checksummed::Unsound::Damaged),
             _ => store::unread(&self.path, why),
         };
-        if why.kind() == ErrorKind::InvalidData {
-            self.damage.get_or_init(|| why.to_string());
+        if is_the_disks || why.kind() == ErrorKind::InvalidData {
+            *self.damage.lock() = Some(why.to_string());
         }
         why
     }
@@ -279,6 +293,37 @@ mod tests {
         book.clone().add(vec![batch(0, [5, 400_000])]).await.unwrap();
         assert_eq!(all_of(&book, 0, cursor).await.0, [400_000]);
         assert_eq!(all_of(&Notebook::open(folder.path()).unwrap(), 1, cursor).await.0, [7]);
+    }
+
+    #[tokio::test]
+    async fn it_answers_again_once_its_file_reads_whole() {
+        let folder = tempfile::tempdir().unwrap();
+        let book = Notebook::open(folder.path()).unwrap();
+        book.clone().add(vec![batch(0, [1])]).await.unwrap();
+        let whole = fs::read(&book.path).unwrap();
+        book.blame(io::Error::from_raw_os_error(5));
+        fs::write(&book.path, &whole[..whole.len() - 1]).unwrap();
+        assert!(book.check().is_err() && book.read_whole().is_err() && book.check().is_err());
+        fs::write(&book.path, whole).unwrap();
+        let rereading = tokio::spawn(book.clone().keep_rereading());
+        let answers = async {
+            while book.check().is_err() {
+                tokio::time::sleep(REREAD_EVERY / 10).await;
+            }
+        };
+        tokio::time::timeout(60 * REREAD_EVERY, answers).await.unwrap();
+        rereading.abort();
+    }
+
+    #[test]
+    fn files_that_it_has_had_are_missed() {
+        for lost in [&["pledge"][..], &[NOTES, LENGTH], &[LENGTH]] {
+            let folder = tempfile::tempdir().unwrap();
+            let open = || store::with_all_files(folder.path(), || Notebook::open(folder.path()).map(drop));
+            open().and_then(|()| open()).unwrap();
+            lost.iter().for_each(|name| fs::remove_file(folder.path().join(name)).unwrap());
+            assert!(open().unwrap_err().to_string().contains("it is missing"));
+        }
     }
 
     #[tokio::test]

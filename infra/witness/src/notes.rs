@@ -34,8 +34,11 @@ pub enum Topic {
 }
 
 impl Topic {
+    /// All that the log has signed for readers. It is filed under a shard that no network has, so any shard's key may add to it.
+    pub const SIGNED: Self = Self::Days(u16::MAX);
+
     /// The only group that may add to it.
-    pub(crate) fn group(self) -> GroupName {
+    pub fn group(self) -> GroupName {
         match self {
             Self::Bureaus | Self::Marks(_) => GroupName::Directory,
             Self::Days(shard) => GroupName::Shard(shard),
@@ -112,6 +115,12 @@ struct Read<T> {
 }
 
 impl Witnesses {
+    /// Whether this witness answers, and its release keeps no notes.
+    pub async fn lacks_notes(&self, witness: Peer, timeout: Duration) -> bool {
+        let recall = Recall { wanted: Wanted::Topic(Topic::Marks(witness.key)), from: Cursor::default() };
+        matches!(self.node.call(witness, &recall, timeout).await, Err(alibi_rpc::Error::UnknownCall))
+    }
+
     /// One [read](Reader::read) of a topic.
     pub async fn recall<T: Note>(&self, topic: Topic, timeout: Duration) -> Result<Vec<T>, Error> {
         Ok(Reader::<T>::new(self, topic).read(timeout).await?.iter().cloned().collect())

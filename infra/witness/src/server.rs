@@ -21,8 +21,8 @@ use crate::election::{Pledge, Vote};
 use crate::notebook::Notebook;
 use crate::notes::{Add, Page, Recall, Wanted};
 use crate::registers::Registers;
-use crate::store::Store;
-use crate::{REREAD_EVERY, Superseded, joining, released};
+use crate::store::{self, Store};
+use crate::{GetRunning, REREAD_EVERY, Running, Superseded, joining, released};
 
 /// Any key may connect, so each connection is kept small.
 const CALLS_PER_CALLER: u32 = 64;
@@ -122,7 +122,8 @@ impl Server {
         let (adder, finder) = (witness.clone(), witness.clone());
         node.serve_or_refuse(|_| true, move |caller, add| adder.clone().add(caller, add));
         node.serve_or_refuse(|_| true, move |caller, recall| finder.clone().recall(caller, recall));
-        let voter = witness.clone();
+        let (voter, teller) = (witness.clone(), witness.clone());
+        node.serve(|_| true, move |_, GetRunning| std::future::ready(Running::of(&teller.network.read())));
         node.serve_or_refuse(|_| true, move |caller, vote| voter.clone().vote(caller, vote));
         tasks.spawn(joining::announce(node.clone(), witness.store.clone(), witness.superseded.clone()));
         tasks.spawn(witness.notes.clone().keep_rereading());
@@ -147,8 +148,9 @@ impl Drop for Server {
 impl Witness {
     fn open(home: &Home, identity: Identity) -> anyhow::Result<Self> {
         let (network, superseded, data) = (Network::of(home)?.into(), Superseded::of(home)?.witnesses, home.data());
-        let (store, pledge) = (Store::open(&data)?, Store::open_pledge(&data)?);
-        let notes = Notebook::open(&data)?;
+        let store = Store::open(&data)?;
+        let (pledge, notes) =
+            store::with_all_files(&data, || Ok((Store::open_pledge(&data)?, Notebook::open(&data)?)))?;
         released::forget_attempts(&data)?;
         Ok(Self { identity, network, store, pledge, superseded, notes, sealed: Arc::default() })
     }

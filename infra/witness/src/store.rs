@@ -10,9 +10,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::election::Pledge;
+use crate::notebook;
 use crate::registers::Registers;
 
 const FORMAT: u32 = 1;
+const PLEDGE: &str = "pledge";
 const EIO: i32 = 5;
 
 pub(crate) struct Store<T> {
@@ -40,7 +42,27 @@ pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
 
 /// The error for a read that failed.
 pub(crate) fn unread(path: &Path, why: io::Error) -> io::Error {
-    if why.raw_os_error() == Some(EIO) { lost(path, why) } else { io::Error::other(files::blame(path, why)) }
+    let advice = if is_the_disks(&why) { ". If that lasts, replace this witness" } else { "" };
+    io::Error::other(format!("{}: {why}{advice}", path.display()))
+}
+
+pub(crate) fn is_the_disks(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(EIO)
+}
+
+/// Opens the files that an earlier release's witness may lack, and that are then made. From then on, none may be missing.
+pub(crate) fn with_all_files<T>(data: &Path, open: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    let mark = data.join("has-all-files");
+    if mark.try_exists()? {
+        for path in [PLEDGE, notebook::NOTES, notebook::LENGTH].map(|name| data.join(name)) {
+            path.try_exists()?.then_some(()).ok_or_else(|| lost(&path, "it is missing"))?;
+        }
+        return open();
+    }
+    let opened = open()?;
+    files::write_if_missing(&data.join(PLEDGE), &checksummed::encode(FORMAT, &Pledge::default()))?;
+    files::write_if_missing(&data.join(notebook::LENGTH), &checksummed::encode(FORMAT, &0_u64))?;
+    files::write_durably(&mark, &[]).map(|()| opened)
 }
 
 pub(crate) fn write(path: &Path, value: &impl Serialize) -> io::Result<()> {
@@ -71,7 +93,7 @@ impl Store<Registers> {
 
 impl Store<Pledge> {
     pub fn open_pledge(data: &Path) -> io::Result<Arc<Self>> {
-        let path = data.join("pledge");
+        let path = data.join(PLEDGE);
         Ok(Self::holding(read(&path)?.unwrap_or_default(), path))
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alibi_base::version::Release;
-use alibi_base::{Hash, Identity, Peer, PublicKey};
+use alibi_base::{Hash, Peer, PublicKey};
 use alibi_records::registration::Standing;
 use alibi_records::roster::Member;
 use alibi_records::snapshot::SignedHead;
@@ -70,9 +70,9 @@ impl Admin {
         self.0.call(&Merge(entries), TIMEOUT).await
     }
 
-    /// Has the replicas sign with the key that the last succession names.
-    pub async fn hand_over(&self, key: &Identity) -> Result<(), Error> {
-        self.0.call_any(&TakeKey(key.seed()), TIMEOUT).await
+    /// Has the replicas sign with the key that the last succession names. It is sealed to their hosts.
+    pub async fn hand_over(&self, sealed: Vec<u8>) -> Result<(), Error> {
+        self.0.call_any(&TakeKey(sealed), TIMEOUT).await
     }
 
     /// Whether it may have lost an order, and so serves nobody else.

@@ -21,6 +21,7 @@ use alibi_records::snapshot::{Anchors, Delta, SignedHead, SnapshotId};
 use alibi_records::{Disowned, Network};
 use alibi_replica::{Group, Unavailable};
 use alibi_rpc::Node;
+use alibi_witness::{GetRunning, Running};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::runtime::Handle;
 use tokio::sync::{broadcast, watch};
@@ -123,7 +124,13 @@ impl Follower {
 
     /// The same for an anchor or a planner, whose disk keeps what it has seen of the directory through a power cut.
     pub fn of_surveyor(node: &Node, network: &Network, home: &Home) -> io::Result<Self> {
-        Self::start_at(node, network, Memory::kept_in(&home.data())).following_file(network, home)
+        let follower = Self::start_at(node, network, Memory::kept_in(&home.data())).following_file(network, home)?;
+        let (following, running) = (Arc::downgrade(&follower.0), Running::of(network));
+        let is_replica = move |key: &PublicKey| {
+            following.upgrade().is_some_and(|it| it.group().members().iter().any(|replica| replica.key == *key))
+        };
+        node.serve(is_replica, move |_, GetRunning| std::future::ready(running.clone()));
+        Ok(follower)
     }
 
     fn following_file(self, network: &Network, home: &Home) -> io::Result<Self> {

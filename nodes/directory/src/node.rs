@@ -101,6 +101,8 @@ pub fn run(home: &Home, limit: crate::Limit) -> anyhow::Result<()> {
         let options = Options { data: home.data(), members, operator, group, witnesses: witnesses.clone(), signer };
         let replica = Replica::<State>::start(&node, options, ()).await?;
         ListedKeys::serve(&node, &network, |_| false);
+        let running = alibi_witness::Running::of(&network);
+        node.serve_admitted(move |_, alibi_witness::GetRunning| std::future::ready(running.clone()));
         let own_state = replica.clone();
         let known = move || own_state.unchecked(|state| state.view.roster.successions()).unwrap_or_default();
         Successions::serve(&node, &network, known);
@@ -130,6 +132,10 @@ pub fn run(home: &Home, limit: crate::Limit) -> anyhow::Result<()> {
         server.serve_all();
         let gate = server.clone();
         clock.serve(&node, move |key| gate.role(key).is_some_and(|role| role.surveyed().is_some()));
+        let (reader, writer) = (server.clone(), server.clone());
+        let may_read =
+            move |key: &_| reader.network.operator_keys.contains(key) || reader.allows(Callers::Readers, key);
+        crate::vouching::serve(&node, home, may_read, move |key| writer.allows(Callers::Operator, key));
         gateway::open(&server, &identity, own, witnesses, tcp_443).await;
         tokio::spawn(server.clone().follow_operator());
         tokio::spawn(server.clone().keep_key_in_force());
@@ -430,6 +436,7 @@ impl Server {
         self.serve(Callers::Operator, |server, _, GetLedger| async move {
             server.replica.read_witnessed(|state| (state.ledger.clone(), state.leapt_to)).await
         });
+        self.serve(Callers::Operator, |server, _, call: crate::running::AskNodes| call.pass_on(server.node));
         self.serve(Callers::Operator, |server, _, call: Examine| call.pass_on(server.node));
         self.serve(Callers::Operator, |server, _, GetOperators| async move {
             server.replica.read_witnessed(|state| state.listing.operators()).await

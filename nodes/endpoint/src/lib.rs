@@ -25,6 +25,7 @@ mod peers;
 mod porch;
 mod reach;
 mod reception;
+mod running;
 mod saves;
 mod services;
 mod shares;

@@ -86,6 +86,7 @@ pub fn run(home: &Home) -> anyhow::Result<()> {
             summary: Arc::default(),
         });
         checkup::serve(&node, backend.clone(), config.services.clone());
+        crate::running::serve(&node, &network, backend.clone(), &config.services);
         crate::newsroom::serve(&node, backend.clone(), &config.services);
         let follower = backend.clone();
         network.follow_file(home, move |network| {

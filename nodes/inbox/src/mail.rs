@@ -35,6 +35,7 @@ impl Store {
             Ask::Put { label, size, .. } if label.kind == Kind::Key && size > lock::MAX_KEY_BYTES => {
                 Err(Failure::Refused("it is too long for a key".into()))
             }
+            Ask::Release => Ok(Answer::Bytes(alibi_base::version::RELEASE.into())),
             Ask::Inspect(file) => self.parcels.inspect(file).map(|()| Answer::Inspected),
             Ask::Put { story, label, size, sha256, offset, bytes } => {
                 // Release 0.7.0 stored replies under their bare labels.

@@ -22,6 +22,7 @@ mod keeping;
 mod loss;
 mod machine;
 mod node;
+mod notary;
 mod obeying;
 mod operator;
 mod reading;

@@ -9,6 +9,7 @@ use alibi_records::Network;
 use alibi_records::roster::Role;
 use alibi_replica::{GroupName, Options, Replica, Unavailable, Witnesses, Writer, runtime};
 use alibi_rpc::{Call, Node};
+use alibi_witness::{GetRunning, Running};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
@@ -22,6 +23,7 @@ use crate::check::{Checker, IN_TOUCH};
 use crate::cosigning::{Cosigner, Cosigning};
 use crate::gate::{Gate, is_counter};
 use crate::intake::Intake;
+use crate::notary::Notary;
 use crate::reading::Reading;
 use crate::seat::Seat;
 use crate::set_aside::SetAside;
@@ -118,6 +120,11 @@ impl Server {
         };
         let node = early.filter(|(bound, _)| *bound == own).map_or_else(|| bind(home, own), |(_, node)| Ok(node))?;
         crate::signing_keys::serve(&node, &network, &directory, &signing_keys);
+        let (running, lines) =
+            (Running { signs_with: Some(signing_key.public()), ..Running::of(&network) }, cosigning.clone());
+        node.serve_admitted(move |_, GetRunning| {
+            std::future::ready(Running { refusals: lines.refusals(), ..running.clone() })
+        });
         let (witnesses, group) = (Witnesses::new(&node, &network)?.following(home), GroupName::Shard(shard));
         let (data, signer) = (home.data(), signing_key.clone());
         let options = Options { data, members, operator, group, witnesses: witnesses.clone(), signer };
@@ -126,7 +133,15 @@ impl Server {
         let calendar =
             Calendar::new(&node, replica.clone(), with_role(&directory, |it| matches!(it, Role::Log { .. })));
         let archive = configured.as_ref().map(|it| it.archive.clone());
-        let log = Arc::new(Reading::new(shard, network, signing_key, directory.clone(), replica, calendar, archive));
+        let log = Arc::new(Reading::new(
+            shard,
+            network,
+            (signing_key, signing_keys),
+            directory.clone(),
+            replica,
+            calendar,
+            archive,
+        ));
         let mut tasks = JoinSet::new();
         tasks.spawn(log.clone().follow_operator());
         tasks.spawn(log.clone().answer_for_deposits());
@@ -159,9 +174,9 @@ impl Server {
         let named = witnesses.clone();
         serve_through(true, &node, &log, move |log, _, _, days: Losses| log.losses(named.clone(), days));
         let census = Census::new(node.clone(), home.clone(), directory.clone(), witnesses.clone());
-        serve_through(true, &node, &log, move |log, reader, role, call: Vouch| {
-            census.clone().vouch(log, reader, role, call)
-        });
+        let notary = Notary::new(witnesses.clone(), &log.signing_key);
+        tasks.spawn(notary.clone().keep_paying());
+        serve_evidence(&node, &log, census, notary);
         let [gate, inquirer] =
             [(); 2].map(|()| Gate { own: key, directory: directory.clone(), admits_counters: false });
         node.inquire_about_strangers(move |key| inquirer.clone().inquire(key));
@@ -217,12 +232,38 @@ fn serve(node: &Node, log: Arc<Reading>, cosigning: Arc<Cosigning>, intake: Inta
     node.serve(with_role(&log.directory, is_counter), move |_, call: FindAttempts| finder.clone().find(call));
     serve_through(true, node, &log, move |log, _, role, Latest| cosigning.clone().latest(log, role));
     serve_through(true, node, &log, |log, _, _, call: Consistency| log.consistency(call));
-    serve_readers::<AskScope, _>(node, &log, Reading::scope);
     serve_readers::<Read, _>(node, &log, Reading::read);
     serve_readers(node, &log, crate::deliveries::read);
     serve_readers(node, &log, crate::activity::read);
     obeying::serve(node, &log, operator.clone());
     node.serve(operator, move |_, _: GetStatus| std::future::ready(status(&log, &intake)));
+}
+
+/// The calls whose answers a reader keeps as evidence.
+fn serve_evidence(node: &Node, log: &Arc<Reading>, census: Census, notary: Arc<Notary>) {
+    let it = notary.clone();
+    serve_through(true, node, log, move |log, reader, role, call: Vouch| {
+        let (census, notary) = (census.clone(), it.clone());
+        async move {
+            let reply = census.vouch(log.clone(), reader, role, call).await;
+            if let Ok(Ok(Some(word))) = &reply {
+                notary.note(Vec::from_iter(word.mark(&log.network))).await;
+            }
+            reply
+        }
+    });
+    serve_readers(node, log, move |log, reader, role, call: AskScope| {
+        let (notary, in_force) = (notary.clone(), log.network.unretired());
+        async move {
+            let checkpoints = call.checkpoints.clone();
+            let reply = log.scope(reader, role, call).await;
+            if let Ok(Ok((scope, permit))) = &reply {
+                let of_permit = permit.as_ref().and_then(|permit| permit.mark(scope, &in_force));
+                notary.note(checkpoints.iter().filter_map(|it| it.mark(&in_force)).chain(of_permit).collect()).await;
+            }
+            reply
+        }
+    });
 }
 
 fn with_role(directory: &Follower, allowed: fn(&Role) -> bool) -> impl Fn(&PublicKey) -> bool + use<> {

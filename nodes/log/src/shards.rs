@@ -5,11 +5,12 @@ mod whole;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use alibi_base::{BadInput, Home, Identity, Peer};
-use alibi_directory::Follower;
+use alibi_base::{BadInput, Home, Identity, Peer, files};
 use alibi_directory::calls::GetLogShards;
+use alibi_directory::{Follower, vouching};
 use alibi_net::tcp::WEB_PORT;
 use alibi_records::succession::Succession;
+use alibi_records::vouched::Vouched;
 use alibi_records::witness::{GroupName, Held, Reading, WitnessSet};
 use alibi_records::{DirectoryReplica, Network};
 use alibi_replica::{Group, GroupError, Unavailable, Witnesses};
@@ -129,10 +130,20 @@ impl Shards {
     }
 
     /// Writes those into her file, so that it verifies what she is given from now on.
-    pub fn keep_keys(&self, home: &Home) -> anyhow::Result<()> {
+    ///
+    /// The operator's list of what the retired ones signed goes beside it, if the directory has a later one.
+    pub async fn keep_keys(&self, home: &Home) -> anyhow::Result<()> {
         let witnesses = Some(self.witnesses.clone().knowing(self.witnesses.generation));
         (Network { witnesses, ..self.network.clone() }.keep_keys_in(home))
-            .with_context(|| format!("cannot write the network's new keys to {}", home.network_path().display()))
+            .with_context(|| format!("cannot write the network's new keys to {}", home.network_path().display()))?;
+        let (path, operator) = (Vouched::path_beside(&home.network_path()), self.network.operator_key_in_force());
+        if self.network.has_retired_keys()
+            && !matches!(Vouched::read(&path, operator), Ok(Some(_)))
+            && let Some((file, _)) = vouching::fetch(&self.node, &self.directory.members(), operator).await
+        {
+            files::write_durably(&path, &file).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(())
     }
 
     pub fn numbers(&self) -> std::ops::Range<u16> {

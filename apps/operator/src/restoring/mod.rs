@@ -391,6 +391,7 @@ impl Folder {
                     plan.fill(&fresh(home), &group.members, start).await?;
                 }
             } else {
+                self.forget_hosts()?;
                 let seen = self.seen()?;
                 let directory = alibi_directory::Restoring::new(copy, &self.backup_keys()?, &seen, moved)?;
                 for home in &own {

@@ -23,6 +23,8 @@ use crate::replicas::Group;
 const MOST_LAG: Duration = Duration::from_secs(2);
 const LAG_POLL: Duration = Duration::from_millis(50);
 const REMOVED: &str = "its group has gone on without it: `replace-replica` or `remove-replica` it";
+const OTHER_HOST: &str = "it was not given the new signing key, since its `host.key` is not the one that you have seen before. \
+                          If the host is yours, copy network.toml and signing.key to it, and restart it";
 const MB: f64 = 1e6;
 
 #[derive(Serialize)]
@@ -80,7 +82,7 @@ impl Session {
         let newest =
             up().filter(|(_, own)| led.is_none() || own.epoch == led).map(|(_, own)| own.applied).max().unwrap_or(0);
         let mut replicas =
-            join_all(answers.iter().map(|(peer, answer)| self.replica_state(*peer, answer, newest))).await;
+            join_all(answers.iter().map(|(peer, answer)| self.replica_state(*peer, answer, newest, &group))).await;
         let leading = up().find(|(peer, _)| Some(*peer) == leader).map(|(_, own)| own);
         for ((peer, answer), replica) in answers.iter().zip(&mut replicas) {
             if answer.is_err() && leading.is_some_and(|it| !it.voters.contains(peer) && !it.joining.contains(peer)) {
@@ -107,6 +109,7 @@ impl Session {
         peer: Peer,
         answer: &Result<alibi_replica::Status, Error>,
         newest: u64,
+        group: &Group,
     ) -> ReplicaState {
         let release = match answer {
             Ok(_) | Err(Error::UnknownCall | Error::Malformed) => self.node.call(peer, &GetRelease, TIMEOUT).await.ok(),
@@ -134,8 +137,12 @@ impl Session {
                 ));
             }
             let full = (Cause::DiskFull, "DISK FULL OR FAILING".to_owned());
-            let cut_off =
-                (Cause::CutOffFromDirectory, "cut off from the directory, so it leaves the lead to others".to_owned());
+            let cut_off = match group.shard {
+                Some(_) => {
+                    (Cause::CutOffFromDirectory, "cut off from the directory, so it leaves the lead to others".into())
+                }
+                None => (Cause::KeyRetired, OTHER_HOST.to_owned()),
+            };
             faults.extend(
                 (!own.takes_commands || !own.reads).then_some(full).into_iter().chain(own.cut_off.then_some(cut_off)),
             );

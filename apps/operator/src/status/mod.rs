@@ -6,15 +6,15 @@ mod groups;
 pub(crate) mod landmarks;
 mod listing;
 mod problem;
+mod running;
 mod waiting;
 mod witnesses;
 
 use std::fmt;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use alibi_directory::calls::Extract;
 use alibi_records::keyholders::in_words;
-use alibi_records::receipts::Day;
 use bureaus::Instance;
 use futures_util::future::join_all;
 use groups::GroupState;
@@ -87,6 +87,10 @@ impl Session {
         if status.groups.iter().any(|shard| shard.leader.is_some()) && folder_fault.is_none() {
             status.notes.extend(self.delete_spent_copies(Folder::try_lock).await.err().map(|why| format!("{why:#}")));
         }
+        if self.folder.network.has_retired_keys() && folder_fault.is_none() {
+            // The advice on a retired key rests on the homes, which this brings up to date. So does a command that holds the folder.
+            drop(self.folder.try_lock());
+        }
         let unreadable = self.folder.unreadable_old_data().unwrap_or_default();
         status.notes.extend(unreadable.iter().map(|data| format!("{} {}", data.display(), Folder::ADVICE_ON_OLD_DATA)));
         status.groups.insert(0, directory);
@@ -120,9 +124,13 @@ impl Session {
             let bureaus = self.instances(&view, &standings).await;
             (bureaus, join_all(shards.into_iter().map(|shard| self.group_state(shard))).await)
         };
-        let outdated = self.with_retired_keys(log_groups(&view.roster).into_iter().flat_map(|shard| shard.members));
-        let ((bureaus, groups), listing, outdated) =
-            tokio::join!(saving, self.listing(&view, &standings, headcount), outdated);
+        let ((bureaus, groups), listing, running, hosts) = tokio::join!(
+            saving,
+            self.listing(&view, &standings, headcount),
+            self.running(&view),
+            self.learn_host_keys()
+        );
+        *folder_fault = folder_fault.take().or(hosts.err());
         let strays = registers.map(|registers| strays(&registers, &view.roster)).unwrap_or_default();
         let listed = view.roster.log_shards();
         let forgotten = |&shard: &u16| Cause::ShardForgotten.of(format!("log-{shard}"), advice(&strays, shard, listed));
@@ -153,19 +161,9 @@ impl Session {
                 homes.join(", ")
             )
         }));
-        for (replica, last_day) in outdated {
-            let (name, advice) = (
-                format!("the log replica at {}", replica.address),
-                format!(
-                    "it signs with a retired key, which vouches for nothing after {last_day}: copy network.toml and signing.key to \
-                 its host, and restart it"
-                ),
-            );
-            match Day::of(SystemTime::now()) > last_day {
-                true => problems.push(Cause::KeyRetired.of(name, advice)),
-                false => notes.push(format!("{name}: {advice}")),
-            }
-        }
+        let running = running?;
+        problems.extend(running.problems);
+        notes.extend(running.notes);
         let bureaus = bureaus?;
         let shortfalls = self.shortfalls_at(&view.roster, bureaus.iter().filter_map(Instance::with_inbox)).await;
         problems.extend(shortfalls.problems.iter().map(|(subject, why)| Cause::ItemsAtRisk.of(subject, why)));

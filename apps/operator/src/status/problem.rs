@@ -17,6 +17,8 @@ pub struct Problem {
 pub enum Cause {
     FolderUnusable,
     KeyRetired,
+    OtherNetworkFile,
+    OtherRelease,
     DirectoryUnread,
     DirectoryGoneBack,
     DirectoryClosed,
@@ -41,6 +43,7 @@ pub enum Cause {
     ArchiveDamaged,
     ArchiveLost,
     CosignerStranded,
+    CosignerRefuses,
     ShardForgotten,
     BureauDown,
     SetUpFlood,

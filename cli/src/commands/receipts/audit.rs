@@ -133,7 +133,7 @@ impl Audit {
         let may_wait = first.is_none();
         let editor = Editor::connect(network.clone(), identity.clone()).await?.as_of(first);
         let (home, network) = (Home::new(&self.home), editor.shards().network());
-        editor.shards().keep_keys(&home)?;
+        editor.shards().keep_keys(&home).await?;
         let reading = editor.begin(filter).await?;
         if editor.disowned().is_of(network) {
             editor.disowned().keep_at(&Disowned::path_beside(&home.network_path()), network)?;

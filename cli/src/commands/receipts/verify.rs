@@ -56,10 +56,15 @@ impl Verify {
             is_claimed: true,
         }));
         let cosigners = Cosigners::new(self.cosigner, self.cosigners_needed)?;
-        let beside = self.network.as_deref().map(Disowned::path_beside).filter(|path| path.exists());
+        let beside = |path_of: fn(&Path) -> PathBuf| {
+            let Some(path) = self.network.as_deref().map(path_of) else { return Ok(None) };
+            path.try_exists().map_err(|why| alibi_base::files::blame(&path, why)).map(|exists| exists.then_some(path))
+        };
+        let (beside, vouched) = (beside(Disowned::path_beside)?, beside(alibi_records::vouched::Vouched::path_beside)?);
         let Self { file, network, fingerprint, permit_from, trust_retired, .. } = self;
         let disowned = self.disowned.or(beside);
-        let request = Request { file, given, network, fingerprint, permit_from, disowned, cosigners, trust_retired };
+        let request =
+            Request { file, given, network, fingerprint, permit_from, disowned, vouched, cosigners, trust_retired };
         Ok(request.check(&Disk, &mut io::stdout().lock())?.passes)
     }
 }

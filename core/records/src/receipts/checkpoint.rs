@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::receipts::Flaw;
 use crate::receipts::tree::TreeHead;
+use crate::vouched::Mark;
 use crate::witness::Epoch;
 
 /// The byte by which a signed note names Ed25519.
@@ -63,6 +64,12 @@ impl Checkpoint {
     pub fn last_day(&self, network: &Network) -> Option<Day> {
         let signers = network.log_keys.iter().filter(|key| self.check(self.origin(), &[**key]).is_some());
         signers.map(|key| network.last_day_of(key)).collect::<Option<Vec<_>>>()?.into_iter().max()
+    }
+
+    /// Cosignatures do not change it.
+    pub fn mark(&self, network: &Network) -> Option<Mark> {
+        let signer = network.log_keys.iter().rfind(|key| self.check(self.origin(), &[**key]).is_some())?;
+        Some(Mark::new(*signer, self.parts()?.0.as_bytes()))
     }
 
     /// Fails if its signers vouch for nothing of this day.

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Network;
 use crate::receipts::{Checkpoint, Day, Filter};
+use crate::vouched::Mark;
 
 const PURPOSE: &str = "alibi permit 1";
 
@@ -28,7 +29,10 @@ impl Permit {
     /// Whether this network's log gave it, for exactly this scope.
     #[must_use]
     pub fn is_for(&self, scope: &Filter, network: &Network) -> bool {
-        let signed = codec::encode(&(self.editor, scope, self.day, &self.checkpoints));
-        network.log_keys.iter().any(|key| key.verifies(PURPOSE, &signed, &self.signature))
+        self.mark(scope, network).is_some()
+    }
+
+    pub fn mark(&self, scope: &Filter, network: &Network) -> Option<Mark> {
+        network.mark_of(PURPOSE, &codec::encode(&(self.editor, scope, self.day, &self.checkpoints)), &self.signature)
     }
 }

@@ -54,8 +54,8 @@ struct Attempts {
 
 impl SignedWord {
     pub fn verify(&self, network: &Network) -> Option<super::Word> {
-        let is_signed = super::is_the_logs(network, "alibi word on an item 1", &self.word, &self.signature);
-        is_signed.then(|| self.word.clone().into())
+        let signed = alibi_base::codec::encode(&self.word);
+        network.mark_of("alibi word on an item 1", &signed, &self.signature).map(|_| self.word.clone().into())
     }
 }
 

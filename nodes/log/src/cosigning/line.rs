@@ -34,7 +34,13 @@ pub struct Line {
     bridge: Mutex<Option<(Bridge, PathBuf)>>,
     is_silent: AtomicBool,
     is_stranded: AtomicBool,
+    refusal: Mutex<Option<String>>,
 }
+
+/// An answer that no later offer will change.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Refused(String);
 
 pub enum Answer {
     Signed(String),
@@ -51,7 +57,17 @@ impl Line {
         let client = Client::builder().redirect(reqwest::redirect::Policy::none()).build()?;
         let (id, [is_silent, is_stranded]) = (Hash::of("alibi cosigner 1", &key), Default::default());
         let bridge = Bridge::open(home, id).map(|bridge| (bridge, Bridge::path(home, id))).into();
-        Ok(Self { key, id, client, url, reached: Mutex::default(), bridge, is_silent, is_stranded })
+        Ok(Self {
+            key,
+            id,
+            client,
+            url,
+            reached: Mutex::default(),
+            bridge,
+            is_silent,
+            is_stranded,
+            refusal: Mutex::default(),
+        })
     }
 
     /// Whether the last offer got no answer in time. No reader then waits for it.
@@ -62,6 +78,11 @@ impl Line {
     /// Whether the last offer failed because the records that it last saw are pruned.
     pub fn is_stranded(&self) -> bool {
         self.is_stranded.load(Relaxed)
+    }
+
+    /// Why the last offer was refused, if it was.
+    pub fn refusal(&self) -> Option<String> {
+        self.refusal.lock().clone()
     }
 
     pub fn has_bridge(&self) -> bool {
@@ -85,6 +106,8 @@ impl Line {
         self.is_silent.store(answer.is_err(), Relaxed);
         let is_pruned = |why: &anyhow::Error| matches!(why.downcast_ref(), Some(Refusal::Pruned(_)));
         self.is_stranded.store(matches!(&answer, Ok(Err(why)) if is_pruned(why)), Relaxed);
+        *self.refusal.lock() =
+            answer.iter().find_map(|it| Some(it.as_ref().err()?.downcast_ref::<Refused>()?.0.clone()));
         answer.context("it did not answer").flatten().inspect_err(|why| self.note_failure(&format!("{why:#}"))).ok()
     }
 
@@ -116,14 +139,20 @@ impl Line {
                         tokio::task::spawn_blocking(move || std::fs::remove_file(file));
                     }
                     let own = self.key.line_among(&lines, &checkpoint);
-                    return Ok(Answer::Signed(own.context("its answer is not signed by the key in node.toml")?.into()));
+                    return Ok(Answer::Signed(
+                        own.ok_or(Refused("its answer is not signed by the key in node.toml".into()))?.into(),
+                    ));
                 }
                 (StatusCode::CONFLICT, size) => old = size.trim().parse().context("its answer names no size")?,
                 (StatusCode::NOT_FOUND | StatusCode::FORBIDDEN, _) => {
                     let keys = checkpoint.verifier_keys(&log.network).join(" ");
-                    bail!("it does not know this log: give its operator the origin {origin} and the keys {keys}")
+                    bail!(Refused(format!(
+                        "it does not know this log: give its operator the origin {origin} and the keys {keys}"
+                    )))
                 }
-                (StatusCode::UNPROCESSABLE_ENTITY, _) => bail!("it holds a tree that this shard does not extend"),
+                (StatusCode::UNPROCESSABLE_ENTITY, _) => {
+                    bail!(Refused("it holds a tree that this shard does not extend".into()))
+                }
                 (status, _) => bail!("it answered {status}"),
             }
             *self.reached.lock() = (state.epoch, old);

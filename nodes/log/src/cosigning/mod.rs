@@ -87,13 +87,19 @@ impl Cosigning {
         node.serve(is_replica, move |_, CommitOffer(cosigners)| commit(log.clone(), cosigners));
     }
 
+    pub fn refusals(&self) -> Vec<String> {
+        let told = |line: &Line| Some(format!("the cosigner {} refuses it: {}", line.key.name(), line.refusal()?));
+        self.lines.iter().filter_map(told).collect()
+    }
+
     /// The leader keeps every cosigner up to date, so that the log is bound between audits too. Another replica only
-    /// looks whether one that was silent is back, or leads it on from an earlier release's offer, as perhaps no other can.
+    /// looks whether one that was silent or refused is back, or leads it on from an earlier release's offer, as perhaps no other can.
     pub async fn keep_offering(self: Arc<Self>, log: Arc<Reading>) {
         loop {
             sleep(LOOK_EVERY).await;
             let leads = log.replica.leading().is_ok();
-            let due = Vec::from_iter(self.lines.iter().filter(|line| leads || line.is_silent() || line.has_bridge()));
+            let is_due = |line: &&Line| leads || line.is_silent() || line.refusal().is_some() || line.has_bridge();
+            let due = Vec::from_iter(self.lines.iter().filter(is_due));
             if !due.is_empty() && self.cosigned(&log, &due).await.is_ok() {
                 sleep(OFFER_EVERY).await;
             }

@@ -80,7 +80,14 @@ impl Stray {
 impl Strays {
     /// Deals with each object of a store's listing that the shard does not know. Returns whether it adopted any.
     pub fn gather(&self, lead: &impl Lead, stock: &BTreeMap<String, u64>) -> anyhow::Result<bool> {
-        let now = |log: &Log| (log.catalogue().cloned(), log.ledger().clone(), log.archive_keys(), log.files().clone());
+        let now = |log: &Log| {
+            (
+                log.catalogue().cloned(),
+                log.ledger().clone(),
+                log.archive_keys_with(lead.kept_keys()),
+                log.files().clone(),
+            )
+        };
         let ((Some(catalogue), ledger, keys, files), Some(archive)) = (lead.local(now)?, lead.archive()) else {
             return Ok(false);
         };

@@ -30,6 +30,10 @@ pub trait Lead {
     fn archive(&self) -> Option<Arc<Archive>>;
     /// The key with which it would begin an archive.
     fn key(&self) -> Key;
+    /// Those that its own host has run with. A folder that has taken over may lack one.
+    fn kept_keys(&self) -> Vec<Key> {
+        Vec::new()
+    }
     fn local<T>(&self, view: impl FnOnce(&Log) -> T) -> Result<T, Unavailable>;
     /// Commits a command, which may use the disks' reserve if it `frees` room.
     fn order(&self, command: Command, frees: bool) -> Result<Outcome, Unavailable>;
@@ -55,6 +59,10 @@ impl Lead for Reading {
 
     fn key(&self) -> Key {
         Key::new(self.network.log_keys.first(), &self.signing_key, self.shard)
+    }
+
+    fn kept_keys(&self) -> Vec<Key> {
+        self.kept_keys.iter().map(|key| Key::new(self.network.log_keys.first(), key, self.shard)).collect()
     }
 
     fn local<T>(&self, view: impl FnOnce(&Log) -> T) -> Result<T, Unavailable> {

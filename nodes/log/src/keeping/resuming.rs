@@ -178,8 +178,14 @@ fn read_strays(lead: &impl Lead, sight: &Sight) -> anyhow::Result<(Vec<Stray>, V
     if lead.local(|log| log.catalogue().is_none())? {
         lead.order(Command::Archive(Archival::begin(lead.key())), true)?;
     }
-    let now =
-        |log: &Log| (log.catalogue().map(|it| it.hashes()), log.archive_keys(), log.files().clone(), log.tree().size);
+    let now = |log: &Log| {
+        (
+            log.catalogue().map(|it| it.hashes()),
+            log.archive_keys_with(lead.kept_keys()),
+            log.files().clone(),
+            log.tree().size,
+        )
+    };
     let (known, keys, files, size) = lead.local(now)?;
     let (mut strays, outlines) = (Vec::new(), outlining::read(sight, &keys, size)?);
     let moved = BTreeSet::from_iter(outlines.iter().filter_map(|outline| outline.segment.origin));

@@ -23,7 +23,7 @@ fn tombstones_in(store: &Store, folder: Folder) -> io::Result<BTreeMap<Hash, u64
 ///
 /// It heeds only those whose prunes are in its own ledger. A rehearsal has the shard's key too.
 pub fn read_tombstones(lead: &impl Lead, store: &Store, stock: &BTreeMap<String, u64>) -> anyhow::Result<()> {
-    let now = |log: &Log| (log.catalogue().cloned(), log.archive_keys(), log.ledger().clone());
+    let now = |log: &Log| (log.catalogue().cloned(), log.archive_keys_with(lead.kept_keys()), log.ledger().clone());
     let (Some(catalogue), keys, ledger) = lead.local(now)? else { return Ok(()) };
     let (folder, mut buried) = (catalogue.key.folder, catalogue.buried());
     let known = BTreeSet::from_iter(keys.iter().flat_map(|key| catalogue.tombstones.values().map(|it| it.name(key))));

@@ -41,6 +41,12 @@ impl Log {
         self.catalogue().map(|catalogue| catalogue.key).into_iter().chain(self.state.later.keys.clone()).collect()
     }
 
+    pub fn archive_keys_with(&self, mut others: Vec<Key>) -> Vec<Key> {
+        let own = self.archive_keys();
+        others.retain(|key| !own.contains(key));
+        [own, others].concat()
+    }
+
     pub(super) fn begin_resuming(&mut self, Restored { head, awaits_archive, keys }: Restored) {
         let mut lacking = head.as_ref().map(|head| self.lacking(head, 0, false)).unwrap_or_default();
         // The copy may itself be of a shard that had yet to resume.

@@ -6,11 +6,13 @@ use alibi_records::receipts::Checkpoint;
 use alibi_records::receipts::tree::TreeHead;
 use alibi_records::witness::GroupName;
 use anyhow::{Context, ensure};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 
 use super::Shards;
 use crate::calls::{Consistency, Latest, Losses, Refusal};
 use crate::{Head, Loss};
+
+const OTHERS_TIME: std::time::Duration = std::time::Duration::from_secs(15);
 
 /// A shard's tree at the moment that a reader fixed for all her reads.
 #[derive(Clone)]
@@ -24,7 +26,7 @@ impl Shards {
     /// Each shard's present tree. It fails unless that has all that the witnesses have seen of the shard.
     pub async fn pin(&self) -> anyhow::Result<Vec<Pinned>> {
         let pin = async |shard| {
-            let checkpoint = self.read(shard, &Latest).await?;
+            let checkpoint = self.latest(shard).await?;
             let tree = checkpoint.verify(&self.network, shard);
             let tree = tree.with_context(|| format!("log shard {shard} (is network.toml up to date?)"))?;
             let now = Pinned { shard, checkpoint, tree };
@@ -32,6 +34,18 @@ impl Shards {
         };
         let pinned = try_join_all(self.numbers().map(pin)).await?;
         self.check_held(&pinned).await.map(|()| pinned)
+    }
+
+    /// A replica whose `network.toml` is damaged signs what nobody can check, so the others are then asked too.
+    async fn latest(&self, shard: u16) -> anyhow::Result<Checkpoint> {
+        let (first, is_sound) =
+            (self.read(shard, &Latest).await?, |it: &Checkpoint| it.verify(&self.network, shard).is_ok());
+        if is_sound(&first) {
+            return Ok(first);
+        }
+        let ask = async |replica| self.node.call(replica, &Latest, OTHERS_TIME).await.ok()?.ok()?.ok().filter(is_sound);
+        let others = join_all(self.shards[usize::from(shard)].0.members().into_iter().map(ask)).await;
+        Ok(others.into_iter().flatten().next().unwrap_or(first))
     }
 
     /// Which of these days each shard may lack receipts of, and the bureaus that could not be asked about that.
