@@ -45,7 +45,8 @@ async fn pruning_respects_holds_on_added_shards_and_leaves_old_proofs_standing()
     room.alibi("verify all.jsonl --network editor/network.toml", 0);
 
     assert!(!room.alibi("retention release case-7 --home operator", 0).contains("case-7"));
-    room.alibi("retention release case-7 --home operator", 2);
+    assert_says(&room.alibi("retention release case-7 --home operator", 0), "already released");
+    room.alibi("retention release case-8 --home operator", 2);
     operator.prune(tomorrow, None, |_| ()).await.unwrap();
     assert_says(&room.alibi("retention show --home operator", 0), "shard 1: 0.0 MB, no receipts");
 }
