@@ -49,7 +49,7 @@ impl Listed {
     pub async fn is_outdated(own: Option<&Self>, witnesses: &Witnesses) -> Result<bool, alibi_witness::Error> {
         let used = witnesses.recall::<Self>(TOPIC, WITNESS_TIME).await?;
         let Some(latest) = used.iter().map(|it| it.set_at).max() else { return Ok(false) };
-        let has_all = |own: &Self| used.iter().any(|it| it.set_at == latest && it.stores.is_subset(&own.stores));
+        let has_all = |own: &Self| used.iter().all(|it| it.set_at < latest || it.stores.is_subset(&own.stores));
         Ok(!own.is_some_and(|own| own.set_at > latest || has_all(own)))
     }
 
