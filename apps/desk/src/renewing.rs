@@ -36,7 +36,9 @@ impl Kept {
     pub fn is_bettered_by(&self, newer: &Word, is_retired: bool) -> bool {
         newer.shows_more_than(&self.word)
             || self.is_retired && !is_retired && !Word { sender_name: None, ..self.word.clone() }.shows_more_than(newer)
-            || !self.word.is_final() && newer.is_final() && !self.word.shows_more_than(newer)
+            || !self.word.is_final()
+                && (newer.is_final() || newer.attempts.doubt != self.word.attempts.doubt)
+                && !self.word.shows_more_than(newer)
     }
 
     /// A cosignature has its time, so no later one stands in for it.
