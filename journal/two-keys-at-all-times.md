@@ -26,6 +26,11 @@ So there is a *release*: a small file that the desk leaves when it sees two keys
 
 An item that an earlier release fetched has neither. `status` names it in a note. Her first fetch releases it if it was sealed to two people, if another has a key, or if she ever moved a spare. That errs towards a warning.
 
+## The sweep
+
+`staffing` draws changes of staff, and opens the stored files itself with each machine lost in turn. Against 0.9.0 it failed on each of seeds 1 to 12, by three of the listed causes.
+Those hid the other two, which took a sweep of fewer kinds of change: a restored inbox at the first seed, and a new spare without former stories at the 25th. It draws no damage and no lost store. The new code passed the four seeds that were run.
+
 ## What is left
 
 - An inbox that is restored from before an item was fetched shows it as unfetched, until an editor fetches again.
