@@ -39,7 +39,7 @@ const CLOCK_TIME: Duration = Duration::from_secs(3);
 /// The operator's word that a source is hers, although no present key shows that.
 #[derive(Clone, Copy, Default)]
 pub struct Trust {
-    /// It passes for a backup from before a change of keys, and she has made one since.
+    /// It passes for a disk from before a change of keys, or for such a backup although she has made one since.
     pub retired: bool,
     /// It is a backup of a release before 0.9, or a disk of one before 0.10 without its home.
     pub unsigned: bool,
@@ -163,6 +163,9 @@ impl Folder {
             return Ok(None);
         }
         if contents.is_none() && self.is_a_replicas(source)? {
+            let why = "it passes for a disk from before a change of keys, which any older copy of your folder could have \
+                       forged. If you are sure that it is yours, add --trust-retired";
+            ensure!(trust.retired || self.is_a_present_replicas(source)?, files::blame(source, why));
             return Ok(None);
         }
         let why = "it is not signed, so anyone could have forged it. If you are sure that it is yours, from an earlier \

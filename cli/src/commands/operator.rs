@@ -216,7 +216,7 @@ pub enum Action {
 
 #[derive(Clone, clap::Args)]
 pub struct Trusted {
-    /// Take a backup from before a change of keys, although you have made a later one
+    /// Take a disk or backup from before a change of keys, although an older copy of your folder could have forged it
     #[arg(long)]
     trust_retired: bool,
     /// Take a backup or disk that an earlier release left unsigned, although anyone could have forged it

@@ -277,3 +277,24 @@ fn a_backup_that_was_moved_is_refused_if_one_of_a_retired_key_has_taken_its_plac
     network.restore_log("moved").fails(2, "--trust-retired");
     network.say("admin restore moved --group log-0 --trust-retired").ok();
 }
+
+#[test]
+fn a_disk_that_only_a_retired_key_vouches_for_is_refused() {
+    let mut network = Network::start();
+    let copy_home = |network: &mut Network, to: &str| {
+        network.kill("log-7100");
+        let mut copy = std::process::Command::new("cp");
+        assert!(copy.arg("-r").args([network.home_of("log-7100"), network.path(to)]).status().unwrap().success());
+        network.start_node("log-7100");
+    };
+    copy_home(&mut network, "before");
+    network.say("admin change-keys").ok();
+    network.restart_log();
+    network.await_status("log-0");
+    copy_home(&mut network, "after");
+    ["before", "before/data"]
+        .iter()
+        .for_each(|it| network.say(&format!("admin salvage {it}")).fails(2, "--trust-retired"));
+    network.say("admin salvage before --trust-retired").ok();
+    network.say("admin salvage after/data").ok();
+}

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use alibi_base::{Home, files};
 
 use crate::Folder;
+use crate::folder::in_use;
 
 /// How the name of a `data` folder starts once a restore has moved it out of the way.
 pub(super) const OLD_DATA: &str = "data.old-";
@@ -24,6 +25,17 @@ pub(super) fn disks_in(source: &Path) -> anyhow::Result<Vec<PathBuf>> {
 }
 
 impl Folder {
+    /// Whether a key in force vouches for the source, or it lies in this very folder.
+    pub(crate) fn is_a_present_replicas(&self, source: &Path) -> anyhow::Result<bool> {
+        let (data, network) = (main_disk(source).canonicalize()?, &self.network);
+        // Any older copy of this folder has the retired keys, and each replica's own.
+        if network.operator_keys.len() == 1 || data.starts_with(self.home().path().canonicalize()?) {
+            return self.is_a_replicas(source);
+        }
+        let signers = [&network.log_keys, &network.snapshot_keys].into_iter().flat_map(|keys| in_use(keys));
+        Ok(alibi_replica::is_vouched_for(&data, &Vec::from_iter(signers.copied()))?)
+    }
+
     /// Whether it took a secret of this network's to make the source: a signing key's word, or a replica's own key beside it.
     pub(crate) fn is_a_replicas(&self, source: &Path) -> anyhow::Result<bool> {
         let (data, network) = (main_disk(source).canonicalize()?, &self.network);
