@@ -10,6 +10,6 @@ Case: `restore/restore-undoes-prune-that-a-shard-has`.
 
 **Fix.** A shard's leader gives the directory the entries that it lacks, even while it is closed. Each bears the operator's signature. Asking in `restore` would have missed a shard that was down just then.
 
-**Test.** `a_prune_that_only_one_shard_still_has_reaches_the_restored_one_unasked`.
+**Test.** `a_prune_that_only_one_shard_still_has_reaches_the_restored_one_unasked`, and `so_does_one_from_before_a_change_of_keys`.
 
-**Cost.** An entry that a retired key signed still waits for a `retention` command, which signs it again.
+**Cost.** The directory takes no entry that a retired key signed, and a tester of this fix brought pruned receipts back that way. So `confirm-members` also asks the shards, for up to 5 s, and signs their entries again. If the shard is down then too, such an entry waits for a `retention` command or a backup.

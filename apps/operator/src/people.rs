@@ -140,6 +140,7 @@ impl Session {
     /// The operator's word that the roster is right, which opens a directory that may have lost orders.
     pub async fn confirm_members(&self) -> anyhow::Result<()> {
         let (_, ledger) = self.read_and_record().await?;
+        self.gather_ledgers().await?;
         let is_done = self.directory.confirm_members(ledger.turn).await?;
         ensure!(is_done, "another order came first: look at `alibi admin members`, and run this again");
         self.read_and_record().await.map(drop)

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use alibi_base::{BadInput, PublicKey};
+use alibi_base::{BadInput, Identity, PublicKey};
 use alibi_directory::retention::{Body, Entry, Ledger, Prune, Reach};
 use alibi_log::calls::{
     Followed, GetLegacy, GiveCut, HeldSessions, IdleHolds, Outlasting, Refusal, Reply, Retain, Retained,
@@ -19,12 +19,13 @@ use alibi_records::roster::Role;
 use alibi_replica::Group;
 use alibi_rpc::Call;
 use anyhow::{Context, bail, ensure};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 
 use crate::strays::{advice, started};
 use crate::{Folder, Session};
 
 const CALL_TIME: Duration = Duration::from_secs(120);
+const LOOK_TIME: Duration = Duration::from_secs(5);
 const MOST_HOLDS: usize = 200;
 /// So many fit in one entry.
 const MOST_FOLLOWED: usize = 100_000;
@@ -58,6 +59,28 @@ impl Session {
         ensure!(!shards.is_empty(), "the directory lists no log");
         Ok(Retention { session: self, shards })
     }
+
+    /// Gives a restored directory what the running shards have of the ledger. They cannot give it what a retired key signed.
+    pub(crate) async fn gather_ledgers(&self) -> anyhow::Result<()> {
+        let (groups, known) = (self.log_groups().await?, self.extract().await?.retention);
+        let look = async |members| Group::new(&self.node, members).call(&Retain::Look, LOOK_TIME).await;
+        let (mut all, keys) = (known.clone(), &self.folder.network.operator_keys);
+        // A restored shard answers only once the directory is open, and has no more than her folder.
+        for state in join_all(groups.iter().map(|group| look(&group.members))).await.into_iter().flatten().flatten() {
+            all.add(state.ledger.entries().filter(|entry| !known.has(entry.id) && entry.is_signed(keys)).cloned());
+        }
+        self.merge_ledger(&all, &known).await.map(drop)
+    }
+
+    /// Gives the directory the entries that it lacks. Returns whether there were any.
+    async fn merge_ledger(&self, all: &Ledger, known: &Ledger) -> anyhow::Result<bool> {
+        let (news, operator) = (all.batches_beyond(known), self.folder.home().identity()?);
+        for entries in &news {
+            let refused = "the directory refuses entries of the ledger: its network.toml lacks an operator key";
+            ensure!(self.directory.merge(signed_again(entries, &operator)).await.context(UNSURE)?, refused);
+        }
+        Ok(!news.is_empty())
+    }
 }
 
 impl Retention<'_> {
@@ -72,7 +95,7 @@ impl Retention<'_> {
 
     /// Each shard's state, and the ledger. The directory, her folder and every shard then have all of that.
     pub async fn look(&self) -> anyhow::Result<(Vec<Retained>, Ledger)> {
-        let (states, Session { folder, directory, .. }) = (self.call_all(&Retain::Look).await?, self.session);
+        let (states, Session { folder, .. }) = (self.call_all(&Retain::Look).await?, self.session);
         let mut ledger = self.session.extract().await?.retention;
         let (orders, mut all) = (folder.orders()?, ledger.clone());
         for copy in states.iter().map(|state| &state.ledger).chain([&orders.ledger]) {
@@ -95,21 +118,12 @@ impl Retention<'_> {
             }
             all = all.joined(&orders.released.convert(&legacies, (&finished, &followed), today, &operator));
         }
-        // The directory and the shards take an entry only under her present key.
-        let sign_again = |entries: Vec<Arc<Entry>>| {
-            Vec::from_iter(entries.iter().map(|it| Entry::sign(it.id, it.body.clone(), &operator)))
-        };
-        let news = all.batches_beyond(&ledger);
-        if !news.is_empty() {
-            for entries in news {
-                let refused = "the directory refuses entries of the ledger: its network.toml lacks an operator key";
-                ensure!(directory.merge(sign_again(entries)).await.context(UNSURE)?, refused);
-            }
+        if self.session.merge_ledger(&all, &ledger).await? {
             ledger = self.session.extract().await?.retention;
         }
         for (shard, state) in states.iter().enumerate() {
             for entries in ledger.batches_beyond(&state.ledger) {
-                self.call(shard, &Retain::Learn(sign_again(entries))).await?;
+                self.call(shard, &Retain::Learn(signed_again(&entries, &operator))).await?;
             }
         }
         Ok((states, ledger))
@@ -309,4 +323,9 @@ impl Retention<'_> {
         }
         Ok(Some(followed))
     }
+}
+
+/// The directory and the shards take an entry only under her present key.
+fn signed_again(entries: &[Arc<Entry>], operator: &Identity) -> Vec<Arc<Entry>> {
+    entries.iter().map(|it| Entry::sign(it.id, it.body.clone(), operator)).collect()
 }

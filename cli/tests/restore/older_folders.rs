@@ -51,6 +51,15 @@ fn the_directory_is_not_restored_to_a_replica_that_was_replaced() {
 
 #[test]
 fn a_prune_that_only_one_shard_still_has_reaches_the_restored_one_unasked() {
+    lose_a_prune_but_for_one_shard(|_| ());
+}
+
+#[test]
+fn so_does_one_from_before_a_change_of_keys() {
+    lose_a_prune_but_for_one_shard(|network| _ = network.run(&["admin", "change-keys"]).ok());
+}
+
+fn lose_a_prune_but_for_one_shard(meanwhile: fn(&Network)) {
     let mut network = Network::start();
     network.join("ana");
     network.prove("ana", "harbour", "hello");
@@ -61,6 +70,7 @@ fn a_prune_that_only_one_shard_still_has_reaches_the_restored_one_unasked() {
     network.run(&["admin", "backup", "backup"]).ok();
     fs::copy(network.path("alibi-network/orders"), network.path("orders")).unwrap();
     network.prune_everything();
+    meanwhile(&network);
     ["directory", "log-710"].iter().for_each(|group| _ = network.stop(group));
     fs::copy(network.path("orders"), network.path("alibi-network/orders")).unwrap();
     network.restore(&["backup", "--group", "directory", "--group", "log-0", "--give-up-lost-orders"]);
