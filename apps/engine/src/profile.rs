@@ -25,6 +25,8 @@ pub struct Profile {
     pub policy: Policy,
     /// The regions in which she calls nobody and takes no relay, if they are not just the policy's. Nothing is proved of them.
     pub bounds: Option<Policy>,
+    /// Whether it is for an item of her outbox, which keeps the policy that it was posted with.
+    pub is_posted: bool,
     /// What she lets be waived, if it cannot be proved.
     pub anyway: Consent,
     /// What is waived from the start. An item's tag stands for it, so such a session waives no more, and is refused instead.

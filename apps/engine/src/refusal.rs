@@ -93,7 +93,7 @@ pub enum Refusal {
     OnlyForbiddenRelays,
     #[error("the bureau lists no such service; it has: {}", listed.join(", "))]
     NoSuchService { listed: Vec<String> },
-    #[error("your home may ask for more than this program knows, and cannot be read: {0}")]
+    #[error("your home may ask for more than this program can give: {0}")]
     HomeUnread(String),
     #[error("your settings no longer allow the bureau that this program uses; start it again")]
     BureauDropped,

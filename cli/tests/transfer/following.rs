@@ -114,21 +114,30 @@ fn an_upload_halts_for_new_keys() {
 #[test]
 fn a_file_the_outbox_and_her_page_halt_for_her_new_country_and_take_her_new_timing() {
     for program in [&["send-file", "film", "--story", "leak"][..], &["outbox"], &["app"]] {
-        let (bureau, gate, _) = Bureau::gated();
+        let (bureau, gate, bytes) = Bureau::gated();
         let network = &bureau.network;
         network.add_editor("eve");
         set(network, &["--steady"]);
         if program[0] != "send-file" {
             network.run(&["post", "--later", "--home", REPORTER, "--story", "leak", "film"]).ok();
         }
-        let _sending = Running::start(network, &[program, &["--home", REPORTER]].concat());
+        let sending = Running::start(network, &[program, &["--home", REPORTER]].concat());
         gate.pass(1);
         set(network, &["--no-steady", "--echo", "--never", "FR"]);
         halts(&gate);
         set(network, &["--never", "TO"]);
+        // An item keeps the policy of its posting. A file does not go on without the proof that she now asks for.
+        if program[0] == "send-file" {
+            sending.says("your policy has become stricter");
+            halts(&gate);
+            set(network, &["--never", FAR]);
+        }
         let by_echo = |all: &Vec<Value>| all.iter().any(|it| it["timing"] == "echo");
         let all = eventually("it goes on", || Some(receipts(network, "leak")).filter(by_echo).ok_or(program));
         assert!(all.iter().all(|it| it["regions"]["never"] == serde_json::json!([FAR])));
+        if program[0] == "send-file" {
+            assert!(bureau.stored(&sending.wait()) == bytes);
+        }
     }
 }
 
@@ -159,6 +168,6 @@ fn her_newest_snapshot_outlasts_her_ledgers_and_no_landmark_may_give_an_older_on
     assert!(newest > 0 && reporter.newest_snapshot().unwrap() == newest);
 
     fs::write(network.path(REPORTER).join("newest/1000000"), "").unwrap();
-    network.send(REPORTER, "harbour", "hello").fails(1, "nothing is proved on stale data");
+    network.send(REPORTER, "harbour", "hello").fails(1, "older than snapshot 1000000");
     assert!(reporter.find_hosts(None).unwrap_err().to_string().contains("older than snapshot 1000000"));
 }

@@ -15,6 +15,9 @@ use crate::{Bureaus, Consent, Profile, Reporter, Settings};
 
 /// Two changes of a file can get one time, so it is read this often even if it looks the same.
 const READ_EVERY: Duration = Duration::from_millis(500);
+/// A file's tag stands for its policy, so it cannot go on under another.
+const OUTDATED: &str =
+    "your policy has become stricter; end this command and give it again, to send the file anew under that";
 
 impl Settings {
     /// Adds to a profile whatever is stricter in these than in those of `then`, even if an option of its command said less.
@@ -103,7 +106,11 @@ impl Follower {
             return Ok(None);
         }
         let (mut profile, (now, network)) = (self.profile.clone(), &latest);
-        now.tighten(&mut profile, then, self.profile.item.is_some());
+        let is_tagged = profile.item.is_some();
+        now.tighten(&mut profile, then, is_tagged && self.profile.is_posted);
+        if is_tagged && profile.policy != self.profile.policy {
+            return Err(BadInput::new(OUTDATED));
+        }
         if let Some(bounds) = profile.bounds.as_mut().filter(|_| !matches!(profile.purpose, Purpose::Forecast(_))) {
             let more = std::mem::replace(bounds, profile.policy.clone());
             forbid_also(bounds, &more);
@@ -154,6 +161,7 @@ mod tests {
             contacts: Default::default(),
             policy: never(&["CN"]),
             bounds: None,
+            is_posted: false,
             anyway: Consent::Regions,
             waived: Default::default(),
             start_anywhere: true,

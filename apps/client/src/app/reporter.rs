@@ -282,6 +282,7 @@ impl Reporter {
             contacts: self.found()?.first,
             policy,
             bounds: None,
+            is_posted: false,
             start_anywhere: start_anywhere == Some(true),
             max_unproved,
             stop_after,

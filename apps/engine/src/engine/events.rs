@@ -187,8 +187,11 @@ impl Core {
                         admitted.ok()
                     })
                 }) {
-                    // A planner has answered, and her lease will say what is wrong with the bureau, if anything still is.
-                    Some(None) if matches!(admitted, Err(BadHead::Rewound { .. })) => {
+                    // A bureau with so old a snapshot declines her lease, and does not say why.
+                    Some(None) if let Err(fault @ BadHead::Rewound { .. }) = admitted => {
+                        if !self.leases.is_usable(turn.now) {
+                            self.renewal.explain(fault.into());
+                        }
                         self.progress.ask_anew(turn.back_off(AFTER_AN_OLD_PLAN, 0, AFTER_AN_OLD_PLAN));
                     }
                     // One that the snapshot does not bear out is as good as lost.

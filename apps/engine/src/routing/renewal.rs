@@ -128,6 +128,11 @@ impl Renewal {
         self.fault.clone().unwrap_or(Refusal::NoLease)
     }
 
+    /// Takes the likely reason why she gets none, until a lease comes.
+    pub fn explain(&mut self, why: Refusal) {
+        self.fault.get_or_insert(why);
+    }
+
     /// Takes word that the lease serves as it is.
     pub fn suffices(&mut self) {
         self.fruitless = 0;

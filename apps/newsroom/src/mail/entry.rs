@@ -232,6 +232,7 @@ impl Item {
         let mut profile = Reporter { settings, ..reporter.clone() }.profile(Settings::default(), None)?;
         let then = Settings { policy: Some(self.saved_then.clone()), ..self.saved_counts.clone().unwrap_or_default() };
         reporter.settings.tighten(&mut profile, &then, true);
+        profile.is_posted = true;
         if let (State::Stored { bureau: at, .. }, Some(mut added)) = (&self.state, reporter.settings.policy.clone()) {
             added.never.retain(|country| !self.saved_then.never.contains(country));
             added.areas.retain(|area| !self.saved_then.areas.contains(area));

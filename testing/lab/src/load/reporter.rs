@@ -54,6 +54,7 @@ impl Reporter {
             first_day: Default::default(),
             purpose: Default::default(),
             bounds: None,
+            is_posted: false,
             start_anywhere: false,
             local_ip: Some(Private(self.address.into())),
         }

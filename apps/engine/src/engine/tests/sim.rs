@@ -192,6 +192,7 @@ impl Sim {
             contacts: Arc::new(Contacts { snapshot: bureau.snapshot, ..Contacts::sample(bureau.listed.iter(), seed) }),
             policy: Policy::new(["CN".parse().unwrap()], false),
             bounds: None,
+            is_posted: false,
             start_anywhere: false,
             max_unproved: Some(3),
             stop_after: None,
