@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use alibi_base::Home;
 use alibi_client::{Client, Consent, Profile, Reporter};
-use alibi_newsroom::mail::{Host, Item, News, Outbox};
+use alibi_newsroom::mail::{Host, Item, News, Outbox, State};
 use alibi_newsroom::transfer::Line;
 use alibi_newsroom::transfer::upload::{Progress, Upload};
 use alibi_proof::Waiver;
@@ -15,7 +15,7 @@ use tokio::sync::watch;
 
 use super::certificates::lose_every_attempt;
 use super::common::{FAR, eventually};
-use super::waiving::{forget, tend_unprovably};
+use super::waiving::{Unprovable, forget, tend_unprovably, tend_unprovably_in};
 use super::{Newsroom, STORY, files_under, ids, noise};
 
 fn ana(room: &Newsroom) -> Reporter {
@@ -141,6 +141,75 @@ fn an_item_waives_no_more_although_its_sender_died_as_it_arrived_and_her_home_wa
     });
     assert_eq!(room.fetch("edna")["items"][0]["facts"]["content"], "proved");
     assert_eq!(tend_unprovably(&room), item);
+}
+
+/// Her laptop has no way out.
+struct Offline;
+
+impl Host for Offline {
+    async fn connect(&self, _: &Reporter, _: Profile) -> anyhow::Result<Line> {
+        Err(alibi_client::Refusal::NoCircuit.into())
+    }
+
+    async fn stopped(&self) {
+        std::future::pending().await
+    }
+
+    fn tell(&self, _: &Item, _: News<'_>) {}
+}
+
+#[test]
+fn the_program_that_posted_an_item_waives_nothing_once_a_copy_of_her_home_has_sent_it() {
+    let room = Newsroom::start();
+    let ana = ana(&room);
+    let profile = Profile { anyway: Consent::Regions, ..ana.profile(Default::default(), Some(STORY.into())).unwrap() };
+    let outbox = Outbox::of(&ana);
+    let item = outbox
+        .post(alibi_parcel::Sources::gather("Hello".into(), &[], &ana.home).unwrap(), &profile)
+        .unwrap()
+        .id
+        .to_string();
+    Runtime::new().unwrap().block_on(outbox.tend(None, &Offline)).unwrap();
+    forget(&room, || room.tend_outbox());
+    assert_eq!(room.fetch("edna")["items"][0]["facts"]["content"], "proved");
+    assert_eq!(tend_unprovably_in(&outbox), item);
+}
+
+/// It is unprovable, and fails just after the item has got its new tag.
+struct FailsOnceRenamed;
+
+impl Host for FailsOnceRenamed {
+    async fn connect(&self, reporter: &Reporter, profile: Profile) -> anyhow::Result<Line> {
+        match profile.item.is_some() && !profile.waived.is_empty() {
+            true => Offline.connect(reporter, profile).await,
+            false => Unprovable.connect(reporter, profile).await,
+        }
+    }
+
+    async fn stopped(&self) {
+        std::future::pending().await
+    }
+
+    fn tell(&self, _: &Item, _: News<'_>) {}
+}
+
+#[test]
+fn an_item_that_got_a_waiver_stays_once_an_older_copy_of_her_home_has_sent_it() {
+    let room = Newsroom::start();
+    let (item, ana) = (room.seal("--anyway -m Hello"), ana(&room));
+    let [outbox, aside] = ["ana/outbox", "renamed"].map(|name| room.path(name));
+    forget(&room, || {
+        eventually("it gets a new tag", || {
+            Runtime::new().unwrap().block_on(Outbox::of(&ana).tend(None, &FailsOnceRenamed)).unwrap();
+            (!outbox.join(&item).exists()).then_some(()).ok_or(())
+        });
+        fs::rename(&outbox, &aside).and_then(|()| fs::create_dir(&outbox)).unwrap();
+    });
+    room.tend_outbox();
+    assert_eq!(room.fetch("edna")["items"][0]["facts"]["content"], "proved");
+    fs::remove_dir_all(&outbox).and_then(|()| fs::rename(aside, &outbox)).unwrap();
+    tend_unprovably(&room);
+    assert!(matches!(Outbox::of(&ana).list().unwrap().items[0].state, State::Waiting { .. }));
 }
 
 #[test]

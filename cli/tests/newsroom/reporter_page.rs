@@ -23,6 +23,7 @@ fn an_item_that_leaves_while_she_is_asked_is_not_removed_unseen_and_a_copy_goes_
     tab.click("#post");
     tab.shows("#items .standing", "Waiting");
     tab.shows("#compose #just-posted", "Waiting");
+    tab.until("(({ top, bottom }) => top >= 0 && bottom <= innerHeight)(document.getElementById('just-posted').getBoundingClientRect())");
 
     tab.click("#items .again");
     tab.shows("#still-waits", "still waits");

@@ -33,7 +33,7 @@ impl alibi_checker::Files for Disk {
 }
 
 /// She is on a link by which nothing can be proved.
-struct Unprovable;
+pub struct Unprovable;
 
 impl Host for Unprovable {
     async fn connect(&self, reporter: &Reporter, mut profile: Profile) -> anyhow::Result<Line> {
@@ -54,7 +54,11 @@ impl Host for Unprovable {
 /// Tends her outbox on such a link, until its one item is stored or is held for its certificate. Returns its id.
 pub fn tend_unprovably(room: &Newsroom) -> String {
     let ana = Reporter::open(Home::new(room.path("ana"))).unwrap();
-    let (outbox, runtime) = (Outbox::of(&ana), tokio::runtime::Runtime::new().unwrap());
+    tend_unprovably_in(&Outbox::of(&ana))
+}
+
+pub fn tend_unprovably_in(outbox: &Outbox) -> String {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
     eventually("it goes again, or is held", || {
         runtime.block_on(outbox.tend(None, &Unprovable)).unwrap();
         let item = outbox.list().unwrap().items.pop().ok_or(None)?;

@@ -4,13 +4,14 @@ use std::io;
 use std::time::Duration;
 
 use alibi_base::wire;
+use alibi_protocol::Findings;
 use alibi_protocol::mail::{self, Answer, Ask, Held, MAX_ANSWER_BYTES, Search};
 use alibi_protocol::service::{Failure, Reply, Request, UPLOAD_PORT};
 use alibi_protocol::upload::{UploadId, frame};
 use alibi_records::Network;
 use alibi_records::keyholders::{Keyholders, Keyring};
 use alibi_records::masthead::Masthead;
-use alibi_records::receipts::{Day, Doubt, ItemTag};
+use alibi_records::receipts::{Day, Doubt, ItemTag, Session};
 use alibi_records::verdict::Testimony;
 use alibi_stream::{Carrier, PIECE_BYTES, Stream, StreamError};
 use anyhow::Context;
@@ -103,9 +104,17 @@ pub enum Seen {
     GoneOn,
 }
 
+async fn findings(line: &Line, tag: ItemTag, first_day: Day) -> anyhow::Result<Findings> {
+    let found = timeout(LOG_PATIENCE, line.client().inquire(Some((tag, first_day)))).await.ok().flatten();
+    Ok(*found.context("the log has not said whether the item has arrived before")?.0)
+}
+
+pub async fn is_delivered(line: &Line, tag: ItemTag) -> anyhow::Result<bool> {
+    Ok(findings(line, tag, Session::ANY_DAY).await?.is_delivered)
+}
+
 pub async fn seen(line: &Line, item: &Item) -> anyhow::Result<Seen> {
-    let found = timeout(LOG_PATIENCE, line.client().inquire(Some((item.tag, item.first_day())))).await.ok().flatten();
-    let (findings, _) = found.context("the log has not said whether the item has arrived before")?;
+    let findings = findings(line, item.tag, item.first_day()).await?;
     Ok(match findings.item {
         _ if findings.is_delivered || item.waived().and(&findings.waived) != item.waived() => Seen::GoneOn,
         Some((_, attempts, _)) if matches!(attempts.doubt, Some(Doubt::Loss | Doubt::Pruned)) => Seen::GoneOn,

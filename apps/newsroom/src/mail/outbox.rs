@@ -38,7 +38,7 @@ pub struct Outbox<'a> {
     pub(super) reporter: &'a Reporter,
     pub(super) folder: PathBuf,
     pub(super) takes_turns: bool,
-    /// The items that were posted through this very value.
+    /// The items that were posted through this very value, and not tried since. During a wait, a copy of her home may send one.
     posted: parking_lot::Mutex<BTreeSet<ItemId>>,
 }
 
@@ -341,7 +341,7 @@ impl<'a> Outbox<'a> {
     }
 
     pub(super) fn attempt<'b, H>(&self, entry: &'b mut Entry, reporter: &'b Reporter, host: &'b H) -> Attempt<'b, H> {
-        Attempt { has_made_tag: self.posted.lock().contains(&entry.item().id), entry, reporter, host }
+        Attempt { has_made_tag: self.posted.lock().remove(&entry.item().id), entry, reporter, host }
     }
 
     /// The items must have been stored before this call, and be asked after alike.

@@ -16,7 +16,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use self::shunning::Shunned;
-use super::asking::{CLOSE_PATIENCE, Editors, Seen, Spent, hang_up, masthead, seen};
+use super::asking::{CLOSE_PATIENCE, Editors, Seen, Spent, hang_up, is_delivered, masthead, seen};
 use super::entry::Entry;
 use super::keeping::Stored;
 use super::{Facts, Host, Interrupted, Mailbox, News, Record, State, roster, unless_stopped};
@@ -78,7 +78,7 @@ pub struct Attempt<'a, H> {
     pub entry: &'a mut Entry,
     pub reporter: &'a Reporter,
     pub host: &'a H,
-    /// Whether this process made the item's tag.
+    /// Whether the item's tag was made for this very attempt.
     pub has_made_tag: bool,
 }
 
@@ -111,8 +111,15 @@ impl<H: Host> Attempt<'_, H> {
     /// it can then neither pass for Proved nor be replaced again.
     async fn spoil(&mut self, former: ItemTag, line: &Line) -> anyhow::Result<()> {
         // No round trip leaves before its session's opening is saved.
-        let asked = unless_stopped(self.host, unless_wanted(self.entry.wanted(), roster::ask(line))).await;
-        let noted = asked.and_then(|_| self.entry.change(|item| item.note_spoiled(former)));
+        let ask = async {
+            roster::ask(line).await?;
+            // Since an earlier attempt asked, a copy of her home may have sent it under that tag.
+            let has_arrived = !self.has_made_tag && is_delivered(line, former).await?;
+            anyhow::ensure!(!has_arrived, CERTIFIED);
+            Ok(())
+        };
+        let asked = unless_stopped(self.host, unless_wanted(self.entry.wanted(), ask)).await;
+        let noted = asked.and_then(|()| self.entry.change(|item| item.note_spoiled(former)));
         line.client().hush();
         line.close(CLOSE_PATIENCE).await.1.ok();
         anyhow::ensure!(!line.is_spent(), Spent);

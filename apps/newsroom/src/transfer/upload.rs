@@ -295,13 +295,7 @@ impl Upload {
     fn across_waivers(&self, attempts: Attempts, logged: &Waiver) -> Attempts {
         let Some((record, _)) = &self.record else { return attempts };
         let all = record.lock().kept().iter().fold(self.waived.and(logged), |all, kept| all.and(&kept.waived));
-        let keys_prove_the_rest = !self.policy.never_twice && !self.policy.without(&all).asks_nothing();
-        match attempts.doubt {
-            _ if all != self.waived => attempts.doubting(Doubt::OtherTerms),
-            // No attempt waived more than this one, so each key left with a proof of all that is still asked.
-            Some(Doubt::OtherTerms) if keys_prove_the_rest => Attempts { doubt: None, ..attempts },
-            _ => attempts,
-        }
+        under_waivers(attempts, &self.policy, &self.waived, &all)
     }
 
     /// Of all attempts, from this one's final tally and whether the log has its count.
@@ -536,9 +530,38 @@ fn not_an_inbox() -> anyhow::Error {
     anyhow!("the service does not answer like an inbox")
 }
 
+/// What the attempts show for one that waives `own`, if they waived `all` between them.
+fn under_waivers(attempts: Attempts, policy: &Policy, own: &Waiver, all: &Waiver) -> Attempts {
+    let keys_prove_the_rest = !policy.never_twice && !policy.without(all).asks_nothing();
+    match attempts.doubt {
+        _ if all != own => attempts.doubting(Doubt::OtherTerms),
+        // No attempt waived more than this one, so each key left with a proof of all that is still asked.
+        Some(Doubt::OtherTerms) if keys_prove_the_rest => Attempts { doubt: None, ..attempts },
+        _ => attempts,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn what_went_under_another_waiver_stays_proved_only_if_this_one_has_grown_from_it() {
+        let of = |codes: &[&str]| Waiver {
+            never: codes.iter().map(|it| it.parse().unwrap()).collect(),
+            ..Waiver::default()
+        };
+        let after = |doubt, own: &[&str], never_twice| {
+            let (policy, own) = (Policy::new(of(&["GB", "CN", "RU"]).never, never_twice), of(own));
+            under_waivers(Attempts { doubt, ..Attempts::default() }, &policy, &own, &own.and(&of(&["GB"]))).doubt
+        };
+        let (waivers, other) = ([&["GB"][..], &["GB", "CN"], &["CN"], &[]], Some(Doubt::OtherTerms));
+        for doubt in [None, other] {
+            assert_eq!(waivers.map(|own| after(doubt, own, false)), [None, None, other, other]);
+        }
+        assert_eq!([after(other, waivers[1], true), after(other, &["GB", "CN", "RU"], false)], [other; 2]);
+        assert!(waivers.iter().all(|own| after(Some(Doubt::Loss), own, false).is_some()));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_connection_that_brings_no_answer_is_left_while_there_is_time_for_another() {
