@@ -18,9 +18,11 @@ onmessage = async ({ data: { program, files } }) => {
     /** @type {(at: number, count: number, offset: number, to: number, room: number) => number} */
     read(at, count, offset, to, room) {
       const path = text(at, count);
+      const file = files.get(path);
+      if (!file) return -2;
       try {
         if (span.path !== path || offset < span.start || offset >= span.start + span.bytes.length) {
-          const part = /** @type {Blob} */ (files.get(path)).slice(offset, offset + SPAN_BYTES);
+          const part = file.slice(offset, offset + SPAN_BYTES);
           span = { path, start: offset, bytes: new Uint8Array(reader.readAsArrayBuffer(part)) };
         }
       } catch {

@@ -13,7 +13,7 @@ use alibi_text::{caseless, nearest};
 use alibi_verify::{Certificate, Contents, Found, Listing, Measure};
 
 use crate::places::Places;
-use crate::{Files, Finding, NO_LIST, NOT_TRUSTED, checked_against, text_of};
+use crate::{Files, Finding, NO_LIST, NOT_TRUSTED, bytes_of, checked_against, text_of};
 
 /// What a desk writes beside an item's files.
 const NOTES: [&str; 5] =
@@ -74,14 +74,14 @@ pub fn verify(
         false => writeln!(out, "The certificate is genuine, but FAILS to show that all of the content was Proved.")?,
     }
     let (mut doubts, mut caveat) = (Vec::new(), Some("No file was checked against it.".to_owned()));
-    let (list, renamed) = (folder.join(Listing::FILE), folder.join(Renamed::FILE));
+    let list = folder.join(Listing::FILE);
     let listing = || Listing::parse(&list, &text_of(picked, &list)?);
-    let renamed = text_of(picked, &renamed).and_then(|text| files::parse_toml(&renamed, &text)).unwrap_or_default();
     match (!given.is_empty()).then(|| certified.contents_by(listing)).transpose()? {
         None => {}
         Some(Err(why)) => passes = writeln!(out, "Each file FAILS: {why}.").map(|()| false)?,
         Some(Ok(contents)) => {
             let mut unseen = BTreeSet::from_iter(contents.iter().map(|it| &*it.path));
+            let renamed = Renamed::from_file(folder, |path| bytes_of(picked, path))?;
             let (places, mut strays) = (Places::of(&contents, &renamed), Vec::new());
             for (given, file) in given.iter().zip(measured) {
                 let (path, below) = (given.path.display(), picked.path_below(folder, &given.path));

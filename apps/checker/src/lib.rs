@@ -71,10 +71,13 @@ pub struct Finding {
     pub network: Option<Network>,
 }
 
-fn text_of(picked: &impl Files, path: &Path) -> Result<String, BadInput> {
+fn bytes_of(picked: &impl Files, path: &Path) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    picked.open(path).and_then(|mut file| file.read_to_end(&mut bytes)).map_err(|why| files::blame(path, why))?;
-    files::parse_text(path, &bytes)
+    picked.open(path)?.read_to_end(&mut bytes).map(|_| bytes)
+}
+
+fn text_of(picked: &impl Files, path: &Path) -> Result<String, BadInput> {
+    files::parse_text(path, &bytes_of(picked, path).map_err(|why| files::blame(path, why))?)
 }
 
 /// Whether the operator's present key says that the log signed each of these before its key was retired.

@@ -16,7 +16,7 @@ const QUESTION: &str = "";
 
 #[link(wasm_import_module = "worker")]
 unsafe extern "C" {
-    /// Returns how many bytes it has written, or -1 if there is no such file or it cannot be read.
+    /// Returns how many bytes it has written, -1 if the file cannot be read, or -2 if there is none.
     fn read(path: *const u8, path_bytes: usize, offset: f64, to: *mut u8, room: usize) -> isize;
     fn random(to: *mut u8, count: usize);
     fn answer(json: *const u8, bytes: usize);
@@ -49,7 +49,8 @@ impl Read for Reader {
     fn read(&mut self, to: &mut [u8]) -> io::Result<usize> {
         // SAFETY: the worker reads and writes only within those lengths.
         let count = unsafe { read(self.path.as_ptr(), self.path.len(), self.offset as f64, to.as_mut_ptr(), to.len()) };
-        let count = usize::try_from(count).or(Err(io::Error::other("it was not picked, or has changed since")))?;
+        let kind = if count == -2 { io::ErrorKind::NotFound } else { io::ErrorKind::Other };
+        let count = usize::try_from(count).or(Err(io::Error::new(kind, "it was not picked, or has changed since")))?;
         self.offset += count as u64;
         Ok(count)
     }

@@ -9,7 +9,7 @@ import { drawRow, factsOf } from "./rows.js";
 /**
  * @import { Item, Row } from "./rows.js"
  * @typedef {{path: string, size: number, flaw: string | null}} Listed
- * @typedef {{id: string, answers: string | null, written_ms: number, was_stored: boolean, words: {message: string, files: [string, number][]} | null}} Letter
+ * @typedef {{id: string, answers: string | null, written_ms: number, was_stored: boolean, words: {message: string, files: [string, number][]} | null, flaw?: string}} Letter
  * @typedef {{item: Row} | {letter: Letter}} Part
  * @typedef {{before: Part[], replies: Letter[], after: Part[], items: number}} Thread
  * @typedef {{item: Row, message: string, files: Listed[], flaw: string | null, certificate: {Ok?: string, Err?: string}, policy: string | null, thread: Thread}} Opened
@@ -173,13 +173,14 @@ function drawThread(item, { before, replies, after, items }) {
 }
 
 /** @param {Letter} letter */
-function drawLetter({ id, answers, written_ms, was_stored, words }) {
+function drawLetter({ id, answers, written_ms, was_stored, words, flaw }) {
   const did = !answers ? "You wrote" : answers === opened() ? "You replied" : `You answered ${answers.slice(0, 6)}`;
   const fate = was_stored ? "The reporter still gets them." : "It was not sent, unless a bureau’s answer was lost, and the desk will not send it.";
   const forget = () => confirm(`Destroy your copy of ${was_stored ? "these words" : "this reply"}? ${fate}`) && attempt(() => call("forget", [id, was_stored]));
   return el("div", { className: "mine" },
-    el("p", { className: "row quiet" }, el("span", { className: "grow" }, `${did} on ${when(written_ms)}`, !words && ". The words are not kept."),
-      words && el("button", { className: "plain", onclick: forget }, "Remove")),
+    el("p", { className: "row quiet" }, el("span", { className: "grow" }, `${did} on ${when(written_ms)}`, !words && !flaw && ". The words are not kept."),
+      (words || flaw) && el("button", { className: "plain", onclick: forget }, "Remove")),
+    flaw && el("p", { className: "notice warn" }, `Your copy of the words cannot be read: ${flaw}`),
     words?.message && el("p", { className: "text" }, words.message),
     ...(words?.files ?? []).slice(0, PAGE_FILES).map(([name, bytes]) => el("p", { className: "quiet" }, el("bdi", {}, name), ` · ${size(bytes)}`)),
     !was_stored && el("p", { className: "notice warn" }, "No bureau has confirmed it. It may have arrived, and if you send the same again she gets it once."));

@@ -55,7 +55,7 @@ pub struct Folder {
     desk: Desk,
     id: ItemId,
     pub path: PathBuf,
-    renamed: OnceLock<Renamed>,
+    renamed: OnceLock<Result<Renamed, String>>,
 }
 
 /// A path below `folder`, whatever the text.
@@ -115,8 +115,9 @@ impl Folder {
     }
 
     pub fn open(&self, path: &str) -> Result<File, Altered> {
-        let path = inside(&self.path, &self.renamed.get_or_init(|| Renamed::read(&self.path)).place_of(path))
-            .map_err(io::Error::other)?;
+        let renamed = self.renamed.get_or_init(|| Renamed::read(&self.path).map_err(|why| why.to_string()));
+        let place = renamed.as_ref().map_err(|why| io::Error::other(why.clone()))?.place_of(path);
+        let path = inside(&self.path, &place).map_err(io::Error::other)?;
         path.metadata()?.is_file().then_some(()).ok_or(Altered::Changed)?;
         Ok(File::open(path)?)
     }

@@ -147,8 +147,13 @@ impl Kept {
         self.item().filter(|_| !self.address.is_first)
     }
 
-    pub fn words(&self) -> Option<Words> {
-        read_json(&self.folder.join(WORDS)).ok()?
+    pub fn words(&self) -> Result<Option<Words>, alibi_base::BadInput> {
+        read_json(&self.folder.join(WORDS))
+    }
+
+    /// Words that cannot be read are still there.
+    pub fn has_words(&self) -> bool {
+        !matches!(self.words(), Ok(None))
     }
 
     pub fn forget_words(&self) -> anyhow::Result<()> {
@@ -184,8 +189,9 @@ impl Kept {
         self.unmark(UNSTORED)
     }
 
+    /// In doubt it is, so that it is not stored again.
     pub fn is_removed(&self) -> bool {
-        self.folder.join(REMOVED).exists()
+        self.folder.join(REMOVED).try_exists().unwrap_or(true)
     }
 
     /// From now on it is stored nowhere again, and the same words make another reply.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use alibi_base::{files, system};
+use alibi_base::{BadInput, files, system};
 
 use crate::FILES;
 
@@ -30,8 +30,18 @@ impl Renamed {
     pub const FILE: &str = "renamed.toml";
 
     /// Of the item in this folder. The list is not signed, so it only says where to look.
-    pub fn read(root: &Path) -> Self {
-        Self(files::read_toml(&root.join(Renamed::FILE)).unwrap_or_default())
+    pub fn read(root: &Path) -> Result<Self, BadInput> {
+        Self::from_file(root, |path| std::fs::read(path))
+    }
+
+    /// The same, where something other than a disk has the folder.
+    pub fn from_file(root: &Path, read: impl FnOnce(&Path) -> io::Result<Vec<u8>>) -> Result<Self, BadInput> {
+        let path = root.join(Self::FILE);
+        match read(&path) {
+            Ok(bytes) => files::parse_toml(&path, &files::parse_text(&path, &bytes)?),
+            Err(why) if why.kind() == ErrorKind::NotFound => Ok(Self::default()),
+            Err(why) => Err(files::blame(&path, why)),
+        }
     }
 
     /// Where the file of this path lies, from the item's folder.
@@ -132,7 +142,18 @@ mod tests {
         let full = placer.make("files/c", |_| Err::<(), _>(ErrorKind::StorageFull.into())).unwrap_err();
         assert!(full.kind() == ErrorKind::StorageFull && full.to_string().contains("files/c"));
         placer.finish().unwrap();
-        let renamed = Renamed::read(root.path());
+        let renamed = Renamed::read(root.path()).unwrap();
         paths.iter().for_each(|(path, place)| assert_eq!(renamed.place_of(path), *place));
+    }
+
+    #[test]
+    fn only_a_list_that_is_not_there_is_taken_for_none() {
+        let root = tempfile::tempdir().unwrap();
+        let (list, read) = (root.path().join(Renamed::FILE), || Renamed::read(root.path()).map(drop));
+        read().unwrap();
+        std::fs::write(&list, "'files/a").unwrap();
+        assert!(read().unwrap_err().to_string().contains(Renamed::FILE));
+        std::fs::remove_file(&list).and_then(|()| std::fs::create_dir(&list)).unwrap();
+        assert!(read().unwrap_err().to_string().contains(Renamed::FILE));
     }
 }

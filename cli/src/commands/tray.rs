@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use alibi_desk::{Desk, Letter, Mark, Only, Opened, Part, Query, Row, Tray};
+use alibi_desk::{Desk, Letter, Mark, Only, Opened, Part, Query, Row, Thread, Tray};
 use alibi_protocol::mail::ItemId;
 use indicatif::DecimalBytes;
 
@@ -126,6 +126,14 @@ pub fn run(task: Task) -> anyhow::Result<()> {
             }
             opened.flaw.map_or(Ok(()), |flaw| Err(anyhow::anyhow!("on this computer, {flaw}")))?;
             desk.mark(&[id], Mark::Read)?;
+            let Thread { before, replies, after, .. } = opened.thread;
+            let others = before.into_iter().chain(after).filter_map(|part| match part {
+                Part::Letter(letter) => Some(letter),
+                Part::Item(_) => None,
+            });
+            if let Some(flaw) = replies.into_iter().chain(others).find_map(|letter| letter.flaw) {
+                anyhow::bail!("your copy of a reply cannot be read: {flaw}");
+            }
         }
         Task::Mark { tray, mark, items, all } => {
             let (desk, tray) = tray.open()?;
@@ -194,10 +202,11 @@ fn show(Opened { item, message, files, policy, thread, .. }: &Opened) {
     }
 }
 
-fn show_letter(Letter { id, answers, written_ms, was_stored, words }: &Letter) {
+fn show_letter(Letter { id, answers, written_ms, was_stored, words, flaw }: &Letter) {
     let kind = answers.map_or("You wrote first".into(), |item| format!("You answered {item:.8}"));
     let doubt = if *was_stored { "" } else { "; no bureau has confirmed it" };
     println!("{id}  {kind}  {}{doubt}", time_in_words(*written_ms));
+    flaw.iter().for_each(|flaw| println!("  Your copy of the words cannot be read: {}", plain(flaw)));
     for words in words.iter() {
         words.message.lines().for_each(|line| println!("  > {}", plain(line)));
         words.files.iter().for_each(|(name, size)| println!("  {} ({})", plain(name), DecimalBytes(*size)));

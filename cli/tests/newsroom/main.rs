@@ -37,6 +37,7 @@ mod searching;
 mod staffing;
 mod stopping;
 mod tray;
+mod unreadable;
 mod verifying;
 mod waiving;
 

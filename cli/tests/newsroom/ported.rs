@@ -109,7 +109,7 @@ fn a_reporter_and_her_editor_do_their_whole_job(runner: &str, variable: &str) ->
     eventually("she has all three", || Some(room.fetch("edna")).filter(|it| ids(&it["items"]).len() == 3).ok_or(()));
     assert_eq!(fs::read_to_string(item(&resumed).join("message.txt")).unwrap(), "año");
     assert!(fs::read(item(&resumed).join("files/película")).unwrap() == film);
-    let renamed = alibi_parcel::Renamed::read(&item(&odd));
+    let renamed = alibi_parcel::Renamed::read(&item(&odd)).unwrap();
     for name in NAMES {
         assert_eq!(fs::read_to_string(item(&odd).join(renamed.place_of(&format!("files/odd/{name}")))).unwrap(), name);
     }

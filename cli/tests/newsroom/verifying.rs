@@ -133,4 +133,7 @@ fn a_file_that_the_drive_has_had_renamed_passes_in_its_place_but_in_no_other_fil
         assert_eq!(verified.code, Some(code), "{verified:?}");
         place = other;
     }
+    fs::write(&list, "'files/14:05").unwrap();
+    let verify = format!("verify {item}/certificate.json --network edna/network.toml --file {item}/message.txt");
+    room.run(&verify).fails(2, "renamed.toml");
 }

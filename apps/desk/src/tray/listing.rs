@@ -161,10 +161,14 @@ impl Tray {
             (format!("{message} {names} {} {}", item.sender, item.story), is_lasting)
         };
         let in_reply = |lacking: Sought, reply: &Arc<Written>| {
-            let read = || reply.kept.words().map_or_else(Default::default, |words| (words.message, true));
+            let read = || match reply.kept.words() {
+                Ok(Some(words)) => (words.message, true),
+                // Neither is remembered, so the next search reads again.
+                Ok(None) | Err(_) => Default::default(),
+            };
             let rest = lacking.not_in(&reply.text, read);
             // Another program may have destroyed the words since they were read.
-            if rest != lacking && reply.kept.words().is_none() { lacking } else { rest }
+            if rest != lacking && !reply.kept.has_words() { lacking } else { rest }
         };
         look.replies_to(item.id).fold(sought.not_of(item.id).not_in(text, read), in_reply).is_empty()
     }
@@ -187,12 +191,7 @@ impl Tray {
             is_read: !look.is(id, Only::Unread),
             is_unanswered: look.is(id, Only::Unanswered),
             has_replied: look.has_replied(id),
-            has_unsent: look
-                .replies
-                .get(&id)
-                .into_iter()
-                .flatten()
-                .any(|it| !it.was_stored() && it.kept.words().is_some()),
+            has_unsent: look.replies.get(&id).into_iter().flatten().any(|it| !it.was_stored() && it.kept.has_words()),
             answered_by,
             is_done: look.marks.done.contains(&id),
         }

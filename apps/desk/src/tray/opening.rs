@@ -69,6 +69,9 @@ pub struct Letter {
     pub was_stored: bool,
     /// `None` if she has removed them, or a release before 0.9.0 sealed it.
     pub words: Option<Words>,
+    /// Why words that are still there cannot be read.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub flaw: Option<String>,
 }
 
 enum Unshown<'a> {
@@ -93,7 +96,8 @@ impl Letter {
     fn of(reply: &Written) -> Self {
         let Written { kept, written_ms, .. } = reply;
         let (id, was_stored) = (kept.label().id, reply.was_stored());
-        Self { id, answers: kept.answers(), written_ms: *written_ms, was_stored, words: kept.words() }
+        let (words, flaw) = kept.words().map_or_else(|why| (None, Some(why.to_string())), |words| (words, None));
+        Self { id, answers: kept.answers(), written_ms: *written_ms, was_stored, words, flaw }
     }
 }
 
@@ -147,7 +151,7 @@ impl Tray {
         for other in self.entries(&Vec::from_iter(look.replies.keys().copied())) {
             let is_shown = |reply: &&Arc<Written>| match reply.kept.answers() {
                 Some(item) => Some(item) != opened && listed.contains(&item),
-                None => reply.kept.words().is_some(),
+                None => reply.kept.has_words(),
             };
             let replies = look.replies[&other.item.id].iter().filter(|_| other.thread() == entry.thread());
             all.extend(replies.filter(is_shown).map(|reply| (reply.written_ms, Unshown::Letter(reply))));

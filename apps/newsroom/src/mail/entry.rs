@@ -116,7 +116,7 @@ impl Item {
         if !folder.ends_with(item.id.to_string()) && folder.join(RENAMED).exists() {
             item = read(&folder.join(RENAMED))?;
         }
-        let has = |mark| matches!(item.state, State::Stored { .. }) && folder.join(mark).exists();
+        let has = |mark| matches!(item.state, State::Stored { .. }) && super::forbids(&folder.join(mark));
         Ok(Self { is_unasked: has(UNASKED), saved_then: read(&folder.join(SAVED_THEN)).unwrap_or_default(), ..item })
     }
 
@@ -567,7 +567,7 @@ pub fn former_ids(folder: &Path) -> io::Result<Vec<ItemId>> {
 
 pub fn may_have_arrived(item: &Item, folder: &Path) -> bool {
     let is_unmarked = item.origin.is_none() && item.has_left();
-    is_unmarked || folder.join(ARRIVED).try_exists().unwrap_or(true)
+    is_unmarked || super::forbids(&folder.join(ARRIVED))
 }
 
 pub fn contents(folder: &Path, reporter: &Reporter) -> anyhow::Result<Contents> {

@@ -116,7 +116,7 @@ impl<'a> Mailbox<'a> {
 
     /// Whether the latest asking reached her `--stop-after`, so that only she may begin another.
     pub fn has_stopped(&self) -> bool {
-        self.folder.join(STOPPED).exists()
+        super::forbids(&self.folder.join(STOPPED))
     }
 
     pub(super) fn note_stop(&self) -> anyhow::Result<()> {

@@ -119,11 +119,16 @@ async fn pause(host: &impl Host, time: Duration) -> Result<(), Interrupted> {
 /// A mark is an empty file, so it needs no lock. One whose folder is gone is not needed.
 fn set_mark(path: &Path, is_set: bool) -> anyhow::Result<()> {
     let changed = match is_set {
-        _ if path.exists() == is_set => Ok(()),
+        _ if path.try_exists().is_ok_and(|is_there| is_there == is_set) => Ok(()),
         true => alibi_base::files::write_durably(path, &[]),
         false => fs::remove_file(path),
     };
     unless_gone(changed).with_context(|| path.display().to_string())
+}
+
+/// For a mark that forbids something. Only "not found" lifts it.
+fn forbids(mark: &Path) -> bool {
+    mark.try_exists().unwrap_or(true)
 }
 
 fn unless_gone<T: Default>(outcome: io::Result<T>) -> io::Result<T> {

@@ -256,7 +256,7 @@ impl<'a> Outbox<'a> {
             }
         }
         for (bureau, mut items) in groups {
-            items.retain(|item| !self.folder.join(item.id.to_string()).join(UNASKED).exists());
+            items.retain(|item| !super::forbids(&self.folder.join(item.id.to_string()).join(UNASKED)));
             if items.is_empty() {
                 continue;
             }

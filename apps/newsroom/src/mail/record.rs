@@ -136,7 +136,7 @@ impl<'a> Record<'a> {
     }
 
     pub fn is_kept(&self) -> bool {
-        !self.reporter.home.path().join(OFF).exists()
+        !super::forbids(&self.reporter.home.path().join(OFF))
     }
 
     /// Turning it off destroys it.
