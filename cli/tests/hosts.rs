@@ -47,7 +47,7 @@ fn a_relay_keeps_no_list_of_towns_and_outlives_a_hangup() {
     let kib =
         status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.trim().strip_suffix(" kB")?.parse::<u32>().ok());
     assert!(kib.unwrap() < 16 << 10, "{status}");
-    assert!(site.log_of("relay").contains("Lyon, FR"));
+    site.await_log("relay", "Lyon, FR");
     site.signal("relay", Signal::HUP);
     await_answer(&site);
 }
