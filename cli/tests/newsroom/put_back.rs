@@ -173,6 +173,13 @@ fn the_program_that_posted_an_item_waives_nothing_once_a_copy_of_her_home_has_se
     forget(&room, || room.tend_outbox());
     assert_eq!(room.fetch("edna")["items"][0]["facts"]["content"], "proved");
     assert_eq!(tend_unprovably_in(&outbox), item);
+
+    // The copy may also send it before the first try has ended.
+    fs::remove_dir_all(room.path("ana/outbox")).unwrap();
+    outbox.post(alibi_parcel::Sources::gather("Again".into(), &[], &ana.home).unwrap(), &profile).unwrap();
+    forget(&room, || room.tend_outbox());
+    tend_unprovably_in(&outbox);
+    assert!(matches!(outbox.list().unwrap().items[0].state, State::Waiting { .. }));
 }
 
 /// It is unprovable, and fails just after the item has got its new tag.

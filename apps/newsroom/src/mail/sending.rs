@@ -113,9 +113,8 @@ impl<H: Host> Attempt<'_, H> {
         // No round trip leaves before its session's opening is saved.
         let ask = async {
             roster::ask(line).await?;
-            // Since an earlier attempt asked, a copy of her home may have sent it under that tag.
-            let has_arrived = !self.has_made_tag && is_delivered(line, former).await?;
-            anyhow::ensure!(!has_arrived, CERTIFIED);
+            // Until that moment, a copy of her home could have it certified under that tag.
+            anyhow::ensure!(!is_delivered(line, former).await?, CERTIFIED);
             Ok(())
         };
         let asked = unless_stopped(self.host, unless_wanted(self.entry.wanted(), ask)).await;
