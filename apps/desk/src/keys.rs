@@ -1,7 +1,7 @@
 //! The keys to a parcel that were handed to her.
 //!
 //! She keeps one of her own, sealed to herself. A bureau that goes back to a backup loses the others, and their givers may
-//! have left by then.
+//! have left by then. It may lose a parcel's release too, so she notes each one that she sees.
 
 use std::path::PathBuf;
 
@@ -68,6 +68,17 @@ impl Desk {
             written.map_err(|why| files::blame(&path, why))
         };
         Ok(spawn_blocking(write).await??)
+    }
+
+    /// Whether it has a release, or had one that its bureau has since lost. Each fetch notes it, so the note is not synced.
+    pub(crate) fn has_seen_release(&self, custody: Custody<'_>) -> anyhow::Result<bool> {
+        let path = self.key_path(custody.parcel).with_extension("released");
+        let is_noted = path.try_exists().map_err(|why| files::blame(&path, why))?;
+        if custody.is_released() && !is_noted {
+            let noted = make_folder(files::folder_of(&path)).and_then(|()| std::fs::write(&path, []));
+            noted.map_err(|why| files::blame(&path, why))?;
+        }
+        Ok(is_noted || custody.is_released())
     }
 
     fn key_path(&self, parcel: Held) -> PathBuf {

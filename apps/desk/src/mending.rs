@@ -123,7 +123,10 @@ impl<'a> Mender<'a> {
             others.extend(self.recipients(bureau, custody).await?.into_iter().find(|key| is_two(&[*key])));
         }
         let own_key = parcel.own_key_label(&editor, &self.shared_with(item.sender_key));
-        let is_released = is_two(&others) || !is_new && !custody.has(own_key) && self.had_two(item, custody);
+        let is_released = self.desk.has_seen_release(custody)?
+            || is_two(&others)
+            || !is_new && !custody.has(own_key) && self.had_two(item, custody)
+            || custody.has(own_key) && self.was_handed_on(custody);
         // Her own key lets the sender drop her copy, and ends the doubt about an earlier release's item. So it comes last.
         let mut due = Vec::from_iter(others.iter().map(|holder| (Some(*holder), parcel.key_label(own, holder))));
         due.extend(is_released.then_some((None, parcel.release_label())));
@@ -156,6 +159,12 @@ impl<'a> Mender<'a> {
             it.label.kind == Kind::Key && !custody.parcel.is_opened_by(&it.label, &self.desk.identity.public())
         };
         self.spare.has_ever_left || people.len() > 1 || custody.listed.iter().any(is_anothers)
+    }
+
+    /// Whether somebody else was handed a key. A sender of release 0.9.0 then drops her copy, and leaves no release.
+    fn was_handed_on(&self, custody: Custody) -> bool {
+        let hers = Vec::from_iter(self.spare.key.into_iter().chain([self.desk.identity.public()]));
+        custody.is_handed_beyond(&hers)
     }
 
     async fn recipients(&self, bureau: &Arc<Bureau>, custody: Custody<'_>) -> anyhow::Result<Vec<PublicKey>> {

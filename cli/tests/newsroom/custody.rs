@@ -4,11 +4,16 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use alibi_base::{Hash, Home, PublicKey};
+use alibi_protocol::mail::custody::RELEASE;
 use alibi_protocol::mail::{Label, Shelf};
 use alibi_protocol::upload::{Answer, Ask, Manifest};
 use serde_json::{Value, json};
 
 use crate::{Newsroom, STORY, files_under, ids};
+
+fn is_release(key: &std::path::Path) -> bool {
+    fs::read(key).unwrap() == RELEASE
+}
 
 impl Newsroom {
     #[track_caller]
@@ -44,9 +49,36 @@ impl Newsroom {
 
     fn remove_stored(&self, start: &str) {
         self.copies(start);
-        for path in self.stored("site/a", start) {
+        self.remove_paths(self.stored("site/a", start));
+    }
+
+    fn remove_paths(&self, paths: impl IntoIterator<Item = std::path::PathBuf>) {
+        for path in paths {
             self.must(&format!("inbox remove --folder site/a --stores stores.toml {}", path.display()));
         }
+    }
+
+    /// Edna fetches an item alone, and its sender drops it once Fay has a key. Returns it, and the keys stored since.
+    fn deliver_and_add_fay(&self) -> (String, Vec<std::path::PathBuf>) {
+        let (item, kept) = self.deliver("edna");
+        assert_eq!(kept, ["one_key"]);
+        let name = format!("key-{item}");
+        self.copies(&name);
+        let own = self.stored("site/a", &name);
+        assert!(own.len() == 1 && !is_release(&own[0]), "{own:?}");
+        self.add_editor("fay", STORY);
+        crate::eventually("she drops her copy", || self.kept().is_empty().then_some(()).ok_or(()));
+        let later = crate::eventually("the first store has Fay's key and the release", || {
+            let later = Vec::from_iter(self.stored("site/a", &name).into_iter().filter(|path| !own.contains(path)));
+            if later.len() > 1 && later.iter().any(|path| is_release(path)) { Ok(later) } else { Err(later) }
+        });
+        (item, later)
+    }
+
+    fn lose(&self, item: &str) {
+        self.copies(&format!("item-{item}"))
+            .iter()
+            .for_each(|copy| fs::remove_dir_all(copy.parent().unwrap()).unwrap());
     }
 }
 
@@ -142,6 +174,62 @@ fn a_hand_over_passes_over_no_item_in_silence_and_no_bad_one_blocks_another() {
     room.run("desk spare --home gil --out other-stick").fails(1, "abababab");
     room.run("desk dismiss --home gil --all").ok();
     room.must("desk spare --home gil --out other-stick");
+}
+
+#[test]
+fn a_release_that_its_bureau_has_lost_is_put_back() {
+    let room = Newsroom::start();
+    let (item, later) = room.deliver_and_add_fay();
+    room.fetch_all("edna");
+    room.remove_paths(later);
+    assert_eq!(ids(&room.fetch("edna")["at_risk"]), [&*item]);
+    room.run_until("status", |ran| ran.out.contains(&item)).fails(1, "[items_at_risk]");
+    room.must("desk hand-over --home edna --story harbour");
+    assert_eq!(ids(&room.fetch("fay")["items"]), [item]);
+}
+
+#[test]
+fn one_key_is_told_although_the_sender_left_no_release() {
+    let room = Newsroom::start();
+    let (item, later) = room.deliver_and_add_fay();
+    // A sender of release 0.9.0 leaves none.
+    room.remove_paths(later.into_iter().filter(|path| is_release(path)));
+    room.run("admin revoke fay").ok();
+    assert_eq!(ids(&room.fetch("edna")["at_risk"]), [&*item]);
+    room.run_until("status", |ran| ran.out.contains(&item)).fails(1, "[items_at_risk]");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_lost_item_without_a_release_is_called_removed() {
+    let room = Newsroom::start();
+    let (item, _) = room.deliver("edna");
+    room.lose(&item);
+    room.add_editor("fay", STORY);
+    let told = crate::eventually("it is missed", || {
+        Some(room.fetch("fay")).filter(|told| told["absent"][0]["id"] == item).ok_or(())
+    });
+    assert_eq!(told["absent"][0]["absence"], "missing", "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_an_item_that_was_removed_and_sent_again_is_called_removed_when_it_is_lost() {
+    let room = Newsroom::start();
+    let item = room.seal("--message news");
+    let name = format!("item-{item}");
+    let is_stored = || !room.stored("site/a", &name).is_empty();
+    room.tend_outbox();
+    room.remove_stored(&name);
+    crate::eventually("it comes again", || {
+        room.run("outbox --home ana");
+        is_stored().then_some(()).ok_or(())
+    });
+    room.fetch("edna");
+    assert_eq!(room.kept(), ["one_key"]);
+    room.lose(&item);
+    let told = room.run_until("outbox --home ana", |ran| is_stored() || ran.out.contains("on purpose"));
+    assert!(!told.out.contains("on purpose"), "a known issue");
 }
 
 #[test]

@@ -53,6 +53,10 @@ impl Held {
         (self.label.kind == Kind::Key && self.size == RELEASE.len() as u64).then_some(UploadId(self.label.shelf.0))
     }
 
+    fn is_own_key(&self, Label { kind, shelf, .. }: &Label) -> bool {
+        *kind == Kind::Key && shelf.0[HALF..PUBLIC] == self.own_mark(&shelf.0)[HALF..PUBLIC]
+    }
+
     fn own_mark(&self, shelf: &[u8; 16]) -> [u8; 16] {
         short_hash("alibi own key 1", &(self.file, &shelf[..HALF]))
     }
@@ -78,6 +82,15 @@ impl Custody<'_> {
         self.labels().any(|label| label.kind == Kind::Fetched) && self.own_keys().next().is_none()
     }
 
+    /// Whether a key to any parcel of its item was handed to somebody besides these holders.
+    pub fn is_handed_beyond(&self, holders: &[PublicKey]) -> bool {
+        let parcels = || self.listed.iter().filter(|it| it.label.kind == Kind::Item);
+        let is_known = |label: &Label| {
+            parcels().any(|it| it.is_own_key(label) || holders.iter().any(|holder| it.is_opened_by(label, holder)))
+        };
+        self.labels().any(|label| label.kind == Kind::Key && !is_known(label))
+    }
+
     /// It is safe if two keepers can open it, and one of them has it on her own disk.
     pub fn shortfall(&self, keepers: &Keepers) -> Option<Shortfall> {
         let has_it = |editor: &PublicKey| self.own_keys().any(|label| self.parcel.is_opened_by(label, editor));
@@ -89,8 +102,7 @@ impl Custody<'_> {
     }
 
     fn own_keys(&self) -> impl Iterator<Item = &Label> {
-        let is_own = |shelf: &[u8; 16]| shelf[HALF..PUBLIC] == self.parcel.own_mark(shelf)[HALF..PUBLIC];
-        self.labels().filter(move |label| label.kind == Kind::Key && is_own(&label.shelf.0))
+        self.labels().filter(|label| self.parcel.is_own_key(label))
     }
 }
 
