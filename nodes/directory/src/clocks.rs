@@ -50,6 +50,12 @@ pub struct Logbook {
     pub ties: Vec<Reading>,
     /// Those of the last round, which may lie beyond its end.
     pub latest: Vec<Reading>,
+    /// How many replicas the directory had when the newest ties were read.
+    pub replicas: usize,
+    /// Whether they all had one clock.
+    pub is_one_machine: bool,
+    /// The last reading of each clock that was found to have jumped ahead.
+    pub jumps: Vec<Reading>,
 }
 
 /// From an anchor.
@@ -151,6 +157,10 @@ impl Round {
             }
         }
         round
+    }
+
+    pub fn replicas(&self) -> usize {
+        self.readings.len() + self.silent
     }
 
     pub fn has_majority(&self) -> bool {

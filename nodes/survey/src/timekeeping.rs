@@ -28,6 +28,8 @@ pub(crate) struct Timekeeping {
     /// No stop came before this reading of its clock. `None` while that is in doubt.
     vouched_ms: Option<u64>,
     doubts: u8,
+    /// Whether the last round of most replicas was vouched for, but for a clock that may have jumped.
+    is_outrun: bool,
     /// Whether its logbook was made up from what an earlier release left.
     is_inherited: bool,
 }
@@ -66,7 +68,17 @@ impl Timekeeping {
             Left::Released(logbook) => (Some(logbook), true),
         };
         let logbook = logbook.filter(|logbook| logbook.boot.is(boot));
-        Self { key, clock, boot, logbook, phase: Phase::Recalling, vouched_ms: None, doubts: 0, is_inherited }
+        Self {
+            key,
+            clock,
+            boot,
+            logbook,
+            phase: Phase::Recalling,
+            vouched_ms: None,
+            doubts: 0,
+            is_outrun: false,
+            is_inherited,
+        }
     }
 
     /// What to ask the replicas in the next round.
@@ -94,12 +106,20 @@ impl Timekeeping {
             if self.is_inherited {
                 own.ties.extend(evidence::ties_by_uptime(own, round));
             }
-            Evidence { own, round, others: &others, has_asked_all, is_inherited: self.is_inherited }.verdict()
+            let (others, is_inherited) = (&others, self.is_inherited);
+            if self.is_outrun {
+                for jump in (Evidence { own, round, others, has_asked_all, is_inherited }).jumps() {
+                    replace(&mut own.jumps, jump);
+                    replace(&mut own.ties, jump);
+                }
+            }
+            Evidence { own, round, others, has_asked_all, is_inherited }.verdict()
         });
         if !round.has_majority() {
             self.vouched_ms.take_if(|_| verdict.is_some_and(|it| it.is_accused()));
             return None;
         }
+        self.is_outrun = verdict == Some(Verdict::Outrun);
         let end = match (verdict, &mut self.logbook) {
             (Some(Verdict::Kept), Some(own)) => {
                 if self.is_inherited && evidence::is_on_one_machine(round, own.clock) {
@@ -107,20 +127,23 @@ impl Timekeeping {
                 }
                 // A reading lies within the stretch only if a later round is vouched for.
                 for reading in std::mem::replace(&mut own.latest, readings) {
-                    own.ties.retain(|tie| tie.clock != reading.clock);
-                    own.ties.push(reading);
+                    replace(&mut own.ties, reading);
                 }
-                own.ties.drain(..own.ties.len().saturating_sub(MOST_TIES));
+                // A replica that has joined counts once it has a tie.
+                if round.replicas() < own.replicas || !has_untied(own) {
+                    let may_be_one = round.silent == 0 || own.is_one_machine && own.replicas == round.replicas();
+                    (own.replicas, own.is_one_machine) = (round.replicas(), may_be_one && has_one_clock(round));
+                }
                 (self.phase, self.vouched_ms, self.doubts) = (Phase::Named, Some(round.asked_ms), 0);
                 return None;
             }
-            (Some(Verdict::Open { .. }), Some(own)) if self.doubts < PATIENCE => {
+            (Some(Verdict::Open { .. } | Verdict::Outrun), Some(own)) if self.doubts < PATIENCE => {
                 (own.latest, self.vouched_ms, self.doubts) = (readings, None, self.doubts + 1);
                 return None;
             }
             (verdict, _) => verdict.map(|it| if it.is_accused() { End::StoodStill } else { End::Unvouched }),
         };
-        self.begin_stretch(round.asked_ms, readings, random);
+        self.begin_stretch(round, readings, random);
         end
     }
 
@@ -154,8 +177,7 @@ impl Timekeeping {
 
     /// Whether the last round read a clock with which it has no tie.
     fn has_news(&self) -> bool {
-        let is_new = |own: &Logbook, reading: &Reading| own.ties.iter().all(|tie| tie.clock != reading.clock);
-        self.logbook.as_ref().is_some_and(|own| own.latest.iter().any(|reading| is_new(own, reading)))
+        self.logbook.as_ref().is_some_and(has_untied)
     }
 
     fn recall(&mut self, round: &Round) {
@@ -167,15 +189,33 @@ impl Timekeeping {
     }
 
     /// Nothing names it until after these readings, so they may stand for its start.
-    fn begin_stretch(&mut self, asked_ms: u64, readings: Vec<Reading>, random: &mut impl Rng) {
+    fn begin_stretch(&mut self, round: &Round, readings: Vec<Reading>, random: &mut impl Rng) {
         let is_first = self.logbook.as_ref().is_none_or(|old| old.is_first && old.ties.is_empty());
         let name = self.boot.renamed(random.random());
         let (clock, boot, ties) = (self.clock, self.boot, readings.clone());
-        self.logbook = Some(Logbook { clock, boot, name, is_first, ties, latest: readings });
+        let is_one_machine = round.silent == 0 && has_one_clock(round);
+        let (replicas, jumps) = (round.replicas(), Vec::new());
+        self.logbook =
+            Some(Logbook { clock, boot, name, is_first, ties, latest: readings, replicas, is_one_machine, jumps });
         (self.doubts, self.is_inherited) = (0, false);
         (self.phase, self.vouched_ms) =
-            if self.phase == Phase::Named { (Phase::Ended, None) } else { (Phase::Named, Some(asked_ms)) };
+            if self.phase == Phase::Named { (Phase::Ended, None) } else { (Phase::Named, Some(round.asked_ms)) };
     }
+}
+
+fn has_one_clock(round: &Round) -> bool {
+    round.readings.windows(2).all(|pair| pair[0].0.clock == pair[1].0.clock)
+}
+
+fn has_untied(own: &Logbook) -> bool {
+    own.latest.iter().any(|reading| own.ties.iter().all(|tie| tie.clock != reading.clock))
+}
+
+/// Puts a reading in the place of its clock's earlier one.
+fn replace(readings: &mut Vec<Reading>, reading: Reading) {
+    readings.retain(|it| it.clock != reading.clock);
+    readings.push(reading);
+    readings.drain(..readings.len().saturating_sub(MOST_TIES));
 }
 
 #[cfg(test)]

@@ -80,6 +80,46 @@ fn clocks_that_slept_along_with_an_anchor_do_not_keep_its_survey() {
 }
 
 #[test]
+fn nor_do_those_of_fellow_sleepers_while_another_machine_cannot_rule_the_sleep_out() {
+    let in_turn = Vec::from_iter((0..REPLICAS).flat_map(|it| [Reboot(it), Rounds(5)]));
+    for late in [vec![], each(Restart, REPLICAS)] {
+        let two_anchors: [&[_]; 5] = [&[Doze(0b011, 0, HOUR_S)], &in_turn, &[PowerCycle(2), Rounds(5)], &late, &[Wake]];
+        assert_eq!(surveyed(&two_anchors), [false; ANCHORS]);
+        let with_a_replica =
+            [Doze(0b001, 0b001, HOUR_S), Reboot(1), Reboot(2), PowerCycle(1), PowerCycle(2), Rounds(9)];
+        assert_eq!(surveyed(&[&with_a_replica, &late, &[Wake]]), [false; ANCHORS]);
+    }
+    // Two replicas have slept along, and the third shows it.
+    for anchors in [0b001, 0b011] {
+        assert!(!surveyed(&[&[Doze(anchors, 0b011, HOUR_S), Rounds(3), Wake]])[0]);
+    }
+}
+
+#[test]
+fn an_hour_that_no_clock_counted_shows_even_if_the_replicas_restarted_in_it() {
+    // Every anchor sleeps, so that only the replicas can show it. One of them stops the anchors, and two end the surveys.
+    for event in [Mend, Restart, Reboot, Replace] {
+        let (mut model, hour) = (Model::<Present>::new(1), [Wait(HOUR_S), Wake]);
+        let events = [&[Doze(0b111, 0, 0)][..], &each(event, REPLICAS), &hour, &[Cut(1), Cut(2), Rounds(1)]].concat();
+        events.into_iter().for_each(|event| assert_eq!(model.undergo(event), None));
+        assert!((0..ANCHORS).all(|anchor| !model.works_as_surveyed(anchor)));
+        assert_eq!(surveyed_after(&mut model, &[&[Mend(1), Rounds(1)], &each(Reboot, REPLICAS)]), [false; ANCHORS]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_suspend_of_the_directory_ends_sound_surveys() {
+    assert_eq!(surveyed(&[&[Doze(0, 0b111, 12), Wake]]), [true; ANCHORS], "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_reboot_of_the_directory_ends_sound_surveys_if_an_anchor_is_down() {
+    assert_eq!(surveyed(&[&[Stop(2)], &each(Reboot, REPLICAS)]), [true, true, false], "a known issue");
+}
+
+#[test]
 fn an_anchor_stops_at_the_first_accusation_even_if_no_other_replica_answers() {
     let mut model = Model::<Present>::new(1);
     [Cut(1), Cut(2), Sleep(0, HOUR_S), Rounds(1)].into_iter().for_each(|event| _ = model.undergo(event));
@@ -96,6 +136,10 @@ fn an_upgrade_keeps_each_survey_that_the_earlier_releases_readings_bear_out() {
     let (stops, restarts) = (each(Stop, ANCHORS), each(Restart, REPLICAS));
     assert_eq!(upgraded(&[&restarts, &[Rounds(1)], &stops]), [true; ANCHORS]);
     assert_eq!(upgraded(&[&stops, &restarts]), [true; ANCHORS]);
+    // The first anchor has read only one of the new processes.
+    assert_eq!(upgraded(&[&[Restart(0), Rounds(1), Stop(0)], &restarts[1..], &[Rounds(1)], &stops]), [true; ANCHORS]);
+    // That one has slept along, and the uptimes of the others show it.
+    assert!(!upgraded(&[&stops, &[Doze(0b001, 0b001, 0)], &restarts[1..], &[Wait(HOUR_S), Wake]])[0]);
     assert_eq!(upgraded(&[&stops, &[Sleep(0, HOUR_S)]]), [false, true, true]);
     assert!(!upgraded(&[&stops, &[Sleep(0, HOUR_S)], &restarts])[0]);
     assert!(!upgraded(&[&stops, &[Sleep(0, HOUR_S), Wipe(0)]])[0]);

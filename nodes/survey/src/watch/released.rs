@@ -21,6 +21,16 @@ pub(super) fn logbook(home: &Home, clock: ClockId, boot: Boot) -> Result<Logbook
     let (_, lost, readings) =
         kept.filter(|(its, ..)| its.shares_id(boot)).unwrap_or((boot, Duration::ZERO, BTreeMap::new()));
     let tie = |(Uptime { run, ms }, asked_ms, heard_ms)| Reading { clock: ClockId(run), ms, asked_ms, heard_ms };
-    let (name, ties) = (boot.after_sleep(lost), readings.into_values().map(tie).collect());
-    Ok(Logbook { clock, boot, name, is_first: lost.is_zero(), ties, latest: Vec::new() })
+    let (name, ties) = (boot.after_sleep(lost), Vec::from_iter(readings.into_values().map(tie)));
+    Ok(Logbook {
+        clock,
+        boot,
+        name,
+        is_first: lost.is_zero(),
+        replicas: ties.len(),
+        ties,
+        latest: Vec::new(),
+        is_one_machine: false,
+        jumps: Vec::new(),
+    })
 }

@@ -32,6 +32,12 @@ pub enum Event {
     Sleep(usize, u32),
     /// It has slept through that much of the time that has passed.
     Lose(usize, u32),
+    /// These anchors and these replicas, one bit for each, fall asleep together, and so many seconds pass.
+    Doze(u8, u8, u32),
+    /// All that doze wake together.
+    Wake,
+    /// An anchor's machine boots anew, and starts it.
+    PowerCycle(usize),
     /// These befall an anchor's process, or its disk.
     Stop(usize),
     Start(usize),
@@ -70,6 +76,7 @@ pub struct Machine<F> {
     /// One that is damaged is read as none.
     pub file: Option<F>,
     copy: Option<F>,
+    is_dozing: bool,
     has_moved: bool,
     /// Whether it has yet to hear from most replicas since it slept.
     is_drowsy: bool,
@@ -79,7 +86,8 @@ pub struct Machine<F> {
 
 pub struct Replica {
     pub address: u16,
-    pub is_cut: bool,
+    is_cut: bool,
+    is_dozing: bool,
     clock: ClockId,
     now_ms: u64,
     run: u64,
@@ -126,6 +134,10 @@ fn dispatch(run: CircuitKey, boot: Boot, number: u64) -> Dispatch {
 }
 
 impl Replica {
+    pub fn is_silent(&self) -> bool {
+        self.is_cut || self.is_dozing
+    }
+
     pub fn uptime(&self) -> Uptime {
         Uptime { run: self.run, ms: self.now_ms.saturating_sub(self.started_ms) }
     }
@@ -133,7 +145,16 @@ impl Replica {
     fn booted(address: u16, random: &mut StdRng) -> Self {
         let (clock, now_ms, logbooks) =
             (ClockId(random.random()), random.random_range(1 << 23..1 << 24), BTreeMap::new());
-        Self { address, is_cut: false, clock, now_ms, run: random.random(), started_ms: now_ms, logbooks }
+        Self {
+            address,
+            is_cut: false,
+            is_dozing: false,
+            clock,
+            now_ms,
+            run: random.random(),
+            started_ms: now_ms,
+            logbooks,
+        }
     }
 }
 
@@ -147,8 +168,9 @@ impl Rules for Present {
 
     fn ask(&mut self, machine: &mut Machine<Left>, replicas: &mut [Replica], random: &mut StdRng) -> bool {
         let (question, asked_ms) = (self.0.question(), machine.now_ms);
-        let mut round = Round { asked_ms, silent: replicas.iter().filter(|it| it.is_cut).count(), ..Round::default() };
-        for replica in replicas.iter_mut().filter(|replica| !replica.is_cut) {
+        let mut round =
+            Round { asked_ms, silent: replicas.iter().filter(|it| it.is_silent()).count(), ..Round::default() };
+        for replica in replicas.iter_mut().filter(|replica| !replica.is_silent()) {
             replica.logbooks.extend(question.logbook.clone().map(|logbook| (machine.key, logbook)));
             round.logbooks.extend(replica.logbooks.clone().into_iter().filter(|_| question.wants_logbooks));
             let reading = Reading { clock: replica.clock, ms: replica.now_ms, asked_ms, heard_ms: asked_ms + WAY_MS };
@@ -188,6 +210,7 @@ impl<R: Rules> Model<R> {
             now_ms: random.random_range(1 << 23..1 << 24),
             file: None,
             copy: None,
+            is_dozing: false,
             has_moved: false,
             is_drowsy: false,
             was_unlisted: false,
@@ -204,9 +227,9 @@ impl<R: Rules> Model<R> {
     pub fn with_files<N: Rules>(self, read: impl Fn(&Machine<R::File>) -> N::File) -> Model<N> {
         let Self { machines, replicas, surveys, random, .. } = self;
         let machines = Vec::from_iter(machines.into_iter().map(|machine| {
-            let Machine { key, clock, boot, now_ms, has_moved, is_drowsy, was_unlisted, .. } = machine;
+            let Machine { key, clock, boot, now_ms, is_dozing, has_moved, is_drowsy, was_unlisted, .. } = machine;
             let file = Some(read(&machine));
-            Machine { key, clock, boot, now_ms, file, copy: None, has_moved, is_drowsy, was_unlisted }
+            Machine { key, clock, boot, now_ms, file, copy: None, is_dozing, has_moved, is_drowsy, was_unlisted }
         }));
         Model { processes: machines.iter().map(|_| None).collect(), machines, replicas, surveys, random }
     }
@@ -232,6 +255,25 @@ impl<R: Rules> Model<R> {
                 let machine = &mut self.machines[anchor];
                 machine.now_ms -= 1_000 * u64::from(seconds);
                 (machine.has_moved, machine.is_drowsy) = (true, true);
+            }
+            Event::Doze(anchors, replicas, seconds) => {
+                self.undergo(Event::Wake);
+                for (_, machine) in self.machines.iter_mut().enumerate().filter(|(bit, _)| anchors >> bit & 1 == 1) {
+                    (machine.is_dozing, machine.has_moved, machine.is_drowsy) = (true, true, true);
+                }
+                self.replicas.iter_mut().enumerate().for_each(|(bit, it)| it.is_dozing = replicas >> bit & 1 == 1);
+                self.pass(1_000 * u64::from(seconds));
+            }
+            Event::Wake => {
+                self.machines.iter_mut().for_each(|machine| machine.is_dozing = false);
+                self.replicas.iter_mut().for_each(|replica| replica.is_dozing = false);
+            }
+            Event::Start(anchor) | Event::Resurvey(anchor) if self.machines[anchor].is_dozing => {}
+            Event::PowerCycle(anchor) => {
+                let (machine, id) = (&mut self.machines[anchor], self.random.random());
+                (machine.clock, machine.is_dozing) = (ClockId(id), false);
+                machine.boot = Boot::new(&id.to_string(), Duration::ZERO).on("metal");
+                self.undergo(Event::Start(anchor));
             }
             Event::Stop(anchor) => self.processes[anchor] = None,
             Event::Start(anchor) => {
@@ -262,8 +304,8 @@ impl<R: Rules> Model<R> {
     }
 
     fn pass(&mut self, ms: u64) {
-        self.machines.iter_mut().for_each(|machine| machine.now_ms += ms);
-        self.replicas.iter_mut().for_each(|replica| replica.now_ms += ms);
+        self.machines.iter_mut().filter(|it| !it.is_dozing).for_each(|machine| machine.now_ms += ms);
+        self.replicas.iter_mut().filter(|it| !it.is_dozing).for_each(|replica| replica.now_ms += ms);
     }
 
     /// The operator finds it running, and states where it now is.
@@ -278,11 +320,14 @@ impl<R: Rules> Model<R> {
 
     fn round(&mut self) -> Option<Breach> {
         self.pass(ROUND_MS);
-        let has_quorum = 2 * self.replicas.iter().filter(|replica| replica.is_cut).count() < REPLICAS;
+        let has_quorum = 2 * self.replicas.iter().filter(|replica| replica.is_silent()).count() < REPLICAS;
         for anchor in 0..ANCHORS {
             let (machine, Some((run, process))) = (&mut self.machines[anchor], &mut self.processes[anchor]) else {
                 continue;
             };
+            if machine.is_dozing {
+                continue;
+            }
             machine.is_drowsy &= !has_quorum;
             if process.ask(machine, &mut self.replicas, &mut self.random) {
                 self.undergo(Event::Start(anchor));

@@ -50,7 +50,7 @@ impl Rules for Released {
     }
 
     fn ask(&mut self, machine: &mut Machine<Kept>, replicas: &mut [Replica], _: &mut StdRng) -> bool {
-        for replica in replicas.iter().filter(|replica| !replica.is_cut) {
+        for replica in replicas.iter().filter(|replica| !replica.is_silent()) {
             let (uptime, now_ms) = (replica.uptime(), machine.now_ms);
             let reading = Reading { clock: ClockId(uptime.run), ms: uptime.ms, asked_ms: now_ms, heard_ms: now_ms };
             self.hear(replica.address, reading);
@@ -76,8 +76,19 @@ impl Model<Released> {
     pub fn upgraded(self) -> Model<Present> {
         self.with_files(|&Machine { clock, boot, ref file, .. }| {
             let (lost, agreed) = file.clone().unwrap_or_default();
-            let (name, ties) = (boot.after_sleep(lost), agreed.into_values().collect());
-            Left::Released(Logbook { clock, boot, name, is_first: lost.is_zero(), ties, latest: Vec::new() })
+            let (name, ties) = (boot.after_sleep(lost), Vec::from_iter(agreed.into_values()));
+            let (is_first, replicas) = (lost.is_zero(), ties.len());
+            Left::Released(Logbook {
+                clock,
+                boot,
+                name,
+                is_first,
+                ties,
+                latest: Vec::new(),
+                replicas,
+                is_one_machine: false,
+                jumps: Vec::new(),
+            })
         })
     }
 }

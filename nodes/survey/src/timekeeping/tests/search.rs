@@ -35,13 +35,31 @@ fn history(seed: u64) -> Vec<Event> {
     (0..32).map(draw).chain([Rounds(3)]).collect()
 }
 
+/// Some anchors sleep together, perhaps with one replica, and faults befall the machines meanwhile and afterwards.
+fn shared_sleep(seed: u64) -> Vec<Event> {
+    let random = &mut StdRng::seed_from_u64(seed);
+    let faults = |random: &mut StdRng, most| {
+        let count = random.random_range(0..=most);
+        Vec::from_iter((0..count).map(|_| match (random.random_range(0..10), random.random_range(0..REPLICAS)) {
+            (0..4, replica) => [Reboot, Reboot, Replace].choose(random).unwrap()(replica),
+            (4, replica) => [Restart, Cut, Mend].choose(random).unwrap()(replica),
+            (5 | 6, _) => {
+                [PowerCycle, PowerCycle, Stop, Start].choose(random).unwrap()(random.random_range(0..ANCHORS))
+            }
+            _ => *[Rounds(1), Rounds(3), Wait(30)].choose(random).unwrap(),
+        }))
+    };
+    let doze = Doze(*[0b001, 0b011].choose(random).unwrap(), random.random_range(0..2), 100);
+    [faults(random, 3), vec![doze], faults(random, 12), vec![Wake], faults(random, 6), vec![Rounds(4)]].concat()
+}
+
 fn breach<R: Rules>(history: &[Event]) -> Option<Breach> {
     let mut model = Model::<R>::new(0);
     history.iter().find_map(|event| model.undergo(*event))
 }
 
 /// Each kind of breach, by the faults that it takes, with a history from which no event can be left out.
-fn search<R: Rules>(seeds: u64) -> BTreeMap<(Breach, String), Vec<Event>> {
+fn search<R: Rules>(history: fn(u64) -> Vec<Event>, seeds: u64) -> BTreeMap<(Breach, String), Vec<Event>> {
     let mut found = BTreeMap::new();
     for mut history in (0..seeds).map(history) {
         let Some(kind) = breach::<R>(&history) else { continue };
@@ -61,12 +79,17 @@ fn search<R: Rules>(seeds: u64) -> BTreeMap<(Breach, String), Vec<Event>> {
 
 #[test]
 fn no_history_lets_an_anchor_keep_its_survey_through_a_sleep() {
-    assert_eq!(search::<Present>(20_000), BTreeMap::new());
+    assert_eq!(search::<Present>(history, 20_000), BTreeMap::new());
+}
+
+#[test]
+fn no_history_lets_machines_that_slept_together_keep_a_survey() {
+    assert_eq!(search::<Present>(shared_sleep, 10_000), BTreeMap::new());
 }
 
 #[test]
 fn the_search_finds_each_known_way_in_the_rules_of_release_0_9() {
-    let found = search::<Released>(4_000);
+    let found = search::<Released>(history, 4_000);
     for (kind, faults) in [
         (Breach::Unnoticed, "Restart Restart Sleep"),
         (Breach::Unnoticed, "Cut Restart Sleep"),
