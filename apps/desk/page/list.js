@@ -22,7 +22,7 @@ const filters = [...part("only").querySelectorAll("button")];
 const chosen = { only: "", sender: null, also: [] };
 /** @type {[number, string][]} The last row of each page before this one. */
 let pages = [];
-/** @type {{rows: Rows, query: ReturnType<typeof query>} | undefined} */
+/** @type {{rows: Rows, query: ReturnType<typeof query>, also: string[]} | undefined} */
 let shown;
 /** @type {{absent: Absent[], unfetched: [string, string][]}} */
 let lacking = { absent: [], unfetched: [] };
@@ -35,12 +35,12 @@ export const whenListed = (listener) => void (tell = listener);
 const query = () => ({ words: search.value, story: story.value || null, sender: chosen.sender, only: chosen.only || null });
 
 export const relist = oneAtATime(() => attempt(async () => {
-  const [asked, after] = [query(), pages.at(-1)];
+  const [asked, after, also] = [query(), pages.at(-1), chosen.also];
   /** @type {Rows} */
-  const rows = await call("list", { ...asked, also: chosen.also, after, most: PAGE_ROWS });
+  const rows = await call("list", { ...asked, also, after, most: PAGE_ROWS });
   if (!items.isConnected || after !== pages.at(-1)) return;
   if (!rows.items.length && pages.pop()) return void relist();
-  shown = { rows, query: asked };
+  shown = { rows, query: asked, also };
   draw(rows);
 }, false));
 
@@ -66,7 +66,8 @@ const rowOf = (/** @type {string | undefined} */ id) => [...items.querySelectorA
 /** Shows which item is open, and lets Tab stop at only one row. */
 export function showCurrent() {
   const current = rowOf(opened());
-  if (current && !chosen.also.includes(current.value)) chosen.also.push(current.value);
+  // The rows may be those of a list that she has left, and then keep nothing in the next.
+  if (current && shown && !shown.also.includes(current.value)) shown.also.push(current.value);
   for (const row of items.querySelectorAll("button")) {
     Object.assign(row, { ariaCurrent: String(row === current), tabIndex: row === (current ?? items.firstChild) ? 0 : -1 });
   }
