@@ -62,7 +62,11 @@ impl HttpService for OnlyS3 {
         let fits = match form {
             _ if is_absent => body.is_empty() && !is_text || has_root(&body, "Error"),
             Form::Document(root) => has_root(&body, root),
-            _ => body.trim_ascii().is_empty() && !is_text,
+            // Some servers call even an empty answer a page.
+            _ => {
+                body.trim_ascii().is_empty()
+                    && (!is_text || status == StatusCode::NO_CONTENT || head.headers.contains_key(ETAG))
+            }
         };
         fits.then(|| HttpResponse::from_parts(head, body.into())).ok_or_else(foreign)
     }
@@ -127,6 +131,11 @@ mod tests {
             }
             assert!(store.lapses() > 0);
         }
+    }
+
+    #[test]
+    fn a_write_is_taken_whatever_type_its_empty_answer_has() {
+        behind(200, "Content-Type: text/html\r\nETag: \"1\"\r\n", "").write("a", Vec::new()).unwrap();
     }
 
     #[test]

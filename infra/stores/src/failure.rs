@@ -6,6 +6,7 @@
 use std::io::{self, ErrorKind};
 
 use alibi_base::system::is_bad_sector;
+#[cfg(unix)]
 use rustix::io::Errno;
 
 use crate::answers::Foreign;
@@ -34,6 +35,7 @@ impl Failure {
             (_, ErrorKind::TimedOut | ErrorKind::NotConnected | ErrorKind::OutOfMemory) => Self::Unheard,
             (_, ErrorKind::WouldBlock | ErrorKind::Interrupted | ErrorKind::StaleNetworkFileHandle) => Self::Unheard,
             _ if is_bad_sector(error) => Self::Damaged,
+            #[cfg(unix)]
             _ if matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE)) => Self::Unheard,
             _ => Self::Refused,
         }

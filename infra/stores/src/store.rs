@@ -174,23 +174,31 @@ impl Store {
     /// As [`Self::read`], with the [version](Self::version) that came in the same answer.
     pub fn read_with_version(&self, path: &str, most: u64) -> io::Result<(Vec<u8>, Hash)> {
         let key = self.key(path)?;
-        self.caller.wait_for(async {
-            match self.fetch(&key, 0..most).await {
-                // An empty object has no range to give.
-                Err(why) if why.kind() == ErrorKind::Other => match timeout(PATIENCE, self.objects.head(&key)).await {
-                    Ok(Ok(object)) if object.size == 0 => Ok((Vec::new(), version_of(&object))),
-                    _ => Err(why),
-                },
-                read => read,
+        self.caller.wait_for(self.fetch(&key, 0..most))
+    }
+
+    /// An object that lacks a byte which a read needs has nothing to give, which is an answer and no failure.
+    async fn unless_short<T>(
+        &self,
+        (key, needed): (&Path, u64),
+        read: impl Future<Output = object_store::Result<T>>,
+    ) -> object_store::Result<Result<T, ObjectMeta>> {
+        match read.await {
+            Err(why) if !matches!(why, object_store::Error::NotFound { .. }) => {
+                self.objects.head(key).await.ok().filter(|object| object.size <= needed).map(Err).ok_or(why)
             }
-        })
+            read => read.map(Ok),
+        }
     }
 
     /// A bucket is waited for as long as its bytes keep coming, however slow its link is.
     async fn fetch(&self, key: &Path, range: Range<u64>) -> io::Result<(Vec<u8>, Hash)> {
-        let (len, options) =
-            (range.end - range.start, GetOptions { range: Some(range.into()), ..GetOptions::default() });
-        let answer = self.attempt(len, self.objects.get_opts(key, options)).await?;
+        let (start, len) = (range.start, range.end - range.start);
+        let read = self.objects.get_opts(key, GetOptions { range: Some(range.into()), ..GetOptions::default() });
+        let answer = match self.attempt(len, self.unless_short((key, start), read)).await? {
+            Ok(answer) => answer,
+            Err(short) => return Ok((Vec::new(), version_of(&short))),
+        };
         let version = version_of(&answer.meta);
         if self.folder.is_some() {
             return Ok((self.attempt(len, answer.bytes()).await?.into(), version));
@@ -216,7 +224,10 @@ impl Store {
             if self.folder.is_none() {
                 return Ok(vec![self.fetch(&key, ranges[0].clone()).await?.0.into()]);
             }
-            self.attempt(ranges.iter().map(|it| it.end - it.start).sum(), self.objects.get_ranges(&key, &ranges)).await
+            let (len, last) =
+                (ranges.iter().map(|it| it.end - it.start).sum(), ranges.iter().map(|it| it.end - 1).max());
+            let read = self.unless_short((&key, last.unwrap_or(0)), self.objects.get_ranges(&key, &ranges));
+            Ok(self.attempt(len, read).await?.unwrap_or_else(|_| vec![Bytes::new(); ranges.len()]))
         };
         // A file is opened once for all its spans. A bucket's client would also fetch up to a megabyte between two.
         let groups = || spans.chunk_by(|one, next| self.folder.is_some() && one.0 == next.0);

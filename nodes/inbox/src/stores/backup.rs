@@ -112,7 +112,10 @@ impl Stores {
 
         let after = self.survey();
         let saved = after.backup()?;
-        let (noted, removed) = (self.removed_since_backup()?, after.removed());
+        let (mut noted, removed) = (self.removed_since_backup()?, after.removed());
+        for name in noted.extract_if(.., |name| after.has_anew(name)) {
+            self.0[last].medium.remove(&format!("{REMOVED}/{name}"))?;
+        }
         let note = |name: &Name| self.0[last].medium.write(&format!("{REMOVED}/{name}"), b"");
         removed.iter().filter(|name| saved.has_copy(name) && !noted.contains(name)).try_for_each(|name| note(name))?;
         let by_most = after.removed_by_most(last);
@@ -150,7 +153,7 @@ impl Stores {
         let survey = self.survey();
         let saved = survey.backup()?;
         let (noted, in_stores) = (self.removed_since_backup()?, survey.removed());
-        let is_removed = |name: &Name| noted.contains(name) || in_stores.contains(name);
+        let is_removed = |name: &Name| noted.contains(name) && !survey.has_anew(name) || in_stores.contains(name);
         let give = |index| {
             let wants = survey.wants_despite_removal(index, |name| saved.has_copy(name) && !is_removed(name));
             let unless_removed = |want| match want {
@@ -190,6 +193,12 @@ impl Survey {
         let stores = || self.0[..self.0.len() - 1].iter().flatten();
         let noted = stores().flat_map(|stock| &stock.removed).filter(|name| !stores().any(|it| it.has_copy(name)));
         noted.chain(self.removed_by_most(self.0.len() - 1)).collect()
+    }
+
+    /// Whether the stores have a copy, and know of no removal. Empty ones take a removed item again under its first name.
+    fn has_anew(&self, name: &Name) -> bool {
+        let stores = || self.0[..self.0.len() - 1].iter().flatten();
+        stores().any(|stock| stock.has_copy(name)) && !stores().any(|stock| stock.removed.contains(name))
     }
 
     /// That takes every store's word, or a majority's that the item was removed.

@@ -46,3 +46,43 @@ fn a_bucket_is_asked_to_destroy_a_file_by_its_very_name_although_it_has_no_recor
     site.remove(&item).unwrap();
     assert!(site.disks[2].0.lock().removed.contains(&item.path));
 }
+
+#[test]
+fn a_removed_item_that_empty_stores_have_taken_again_is_restored_like_any_other() {
+    let mut site = Site::new(1);
+    let first = site.file(1).unwrap();
+    site.command().back_up().unwrap();
+    site.remove(&first).unwrap();
+    for is_sent_again in [true, false] {
+        site.command().back_up().unwrap();
+        site.disks[0].0.lock().objects.clear();
+        site.restart();
+        assert!(!is_sent_again || site.file(1).unwrap().name == first.name);
+        site.command().restore().unwrap();
+        assert!(site.disks[0].has(&first));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_removal_outlasts_the_loss_of_every_store_before_the_next_backup() {
+    let site = Site::new(1);
+    let item = site.file(1).unwrap();
+    site.command().back_up().unwrap();
+    site.remove(&item).unwrap();
+    site.disks[0].0.lock().objects.clear();
+    site.command().restore().unwrap();
+    assert!(!site.disks[0].has(&item), "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_one_of_two_stores_on_an_old_disk_loses_its_copy_of_a_removed_item() {
+    let site = Site::new(2);
+    let item = site.file(1).unwrap();
+    let image = site.disks[1].0.lock().objects.clone();
+    site.remove(&item).unwrap();
+    site.disks[1].0.lock().objects = image;
+    site.refill();
+    assert!(!site.disks[1].has(&item), "a known issue");
+}

@@ -69,6 +69,21 @@ fn a_restored_shard_records_no_loss_whenever_its_stores_go_away_and_however_they
 }
 
 #[test]
+fn a_restored_shard_gives_up_an_object_whose_every_copy_is_cut_short_and_takes_back_the_rest() {
+    for length in [0, 100, crate::store::SEALED_BYTES] {
+        let mut world = with_two_days();
+        for store in [0, 1] {
+            let day = world.stores.folder(store).join(world.key().folder.path(&Day(2).to_string()));
+            let chunk = day.read_dir().unwrap().next().unwrap().unwrap().path().join("0");
+            fs::File::options().write(true).open(chunk).unwrap().set_len(length).unwrap();
+        }
+        world.begin_restore(&blank(), true);
+        resume(&world).unwrap();
+        assert!(world.left() == [(1, 1)] && world.failing().contains(&2));
+    }
+}
+
+#[test]
 fn a_shard_heeds_no_tombstone_of_a_prune_that_its_ledger_lacks() {
     let (mut real, mut rehearsal) = (with_two_days(), with_two_days());
     assert!(real.log.borrow().catalogue() == rehearsal.log.borrow().catalogue());
