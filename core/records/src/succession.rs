@@ -102,22 +102,29 @@ impl Network {
 
     /// The same, with those of the successions that were overruled among its retired keys. For whatever was signed in the past.
     ///
-    /// Whoever can sign such a succession has retired keys of each kind already.
+    /// Whoever can sign such a succession has retired keys of each kind already, and the new ones last no longer than those.
     pub fn with_history(&self, successions: &[Succession]) -> Self {
         let mut network = self.following(successions);
-        let Some(last_day) = network.retired.iter().map(|it| it.last_day).max() else { return network };
-        while let Some(Succession { to, keys, .. }) = successions.iter().find(|it| {
+        let Some(earliest) = network.retired.iter().map(|it| it.last_day).min() else { return network };
+        while let Some(Succession { from, to, keys, .. }) = successions.iter().find(|it| {
             let (listed, present) = (&network.operator_keys, network.operator_keys.last());
-            listed.contains(&it.from) && present != Some(&it.from) && !listed.contains(&it.to) && it.is_signed()
+            let is_new = !listed.contains(&it.to) && !network.log_keys.contains(&it.keys.log);
+            listed.contains(&it.from) && present != Some(&it.from) && is_new && it.is_signed()
         }) {
-            if !network.log_keys.contains(&keys.log) {
-                network.retired.push(Retired { key: keys.log, last_day });
-            }
+            network.retired.push(Retired { key: keys.log, last_day: network.last_day_under(from).unwrap_or(earliest) });
             list_as_earlier(&mut network.operator_keys, &[*to]);
             list_as_earlier(&mut network.snapshot_keys, &[keys.directory; 2]);
             list_as_earlier(&mut network.log_keys, &[keys.log; 2]);
         }
         network
+    }
+
+    /// That of the log's key which went with one of the operator's. Each change has added one of each to the lists' ends.
+    fn last_day_under(&self, operator: &PublicKey) -> Option<Day> {
+        let later = self.operator_keys.iter().rev().position(|key| key == operator)?;
+        let mut seen = BTreeSet::new();
+        let log = self.log_keys.iter().rev().filter(|key| seen.insert(*key)).nth(later)?;
+        self.retired.iter().find(|it| it.key == *log).map(|it| it.last_day)
     }
 
     /// Writes its keys into this home's `network.toml`, if it has all of those and more.
@@ -203,6 +210,14 @@ mod tests {
         assert_eq!(whole.last_day_of(&keys_of(&third).log), Some(Day(2)));
         let usurping = Member::successor(&first, rival.public(), keys_of(&second)).as_succession().unwrap();
         assert_eq!(handed_out.with_history(&[usurping]).last_day_of(&keys_of(&second).log), None);
+
+        // A later change of keys gives the first operator no more time, by however many steps he goes.
+        let [fifth, sixth] = [5, 6].map(|number| Identity::from_seed([number; 32]));
+        let padding = Member::successor(&first, fifth.public(), keys_of(&first)).as_succession().unwrap();
+        let renewed = followed.with_history(&[padding, of(&first, &rival)]);
+        let renewed = renewed.with_history(&[of(&rival, &sixth), of(&fifth, &sixth)]);
+        assert_eq!([&rival, &sixth].map(|it| renewed.last_day_of(&keys_of(it).log)), [Some(Day(2)); 2]);
+        assert_eq!(followed.with_history(&[of(&second, &rival)]).last_day_of(&keys_of(&rival).log), Some(Day(3)));
 
         let invited = followed.abridged();
         assert_eq!((invited.operator_keys.len(), invited.snapshot_keys.len(), invited.log_keys.len()), (1, 3, 3));
