@@ -29,6 +29,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Faults that no node can mend](what-no-node-can-mend.md)
 - [Faults that were seen once](faults-seen-once.md)
 - [Four leads from reading the code against the kernel and its libraries](leads-in-clocks-and-keys.md)
+- [A survey names a stretch that other clocks vouch for](a-vouched-stretch.md)
 
 ## The directory
 
@@ -57,6 +58,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Telling an idle group from a dead one, and what a shard owns up to](an-idle-groups-pulse.md)
 - [One set at the witnesses, in place of lists in heads](the-witnesses-set.md)
 - [Backups in age](sealed-backups.md)
+- [What restores and prunes still leave](what-restores-and-prunes-leave.md)
 
 ## The log, the archive and audits
 
@@ -91,6 +93,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [What is left open at a bureau](left-open-at-a-bureau.md)
 - [Keys leave after saving](keys-after-saving.md)
 - [A slow store, bucket or bureau costs no more than a dead one](slow-parts.md)
+- [Believing a store only on proof](believing-a-store.md)
 
 ## The newsroom
 
@@ -111,6 +114,9 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Pages that act once](pages-that-act-once.md)
 - [A desk for 200 items a day](a-desk-for-a-busy-day.md)
 - [A reporter's record, and consent on her page](a-reporters-record.md)
+- [One folding for names and searches](one-folding.md)
+- [One verdict](one-verdict.md)
+- [Two keys at all times](two-keys-at-all-times.md)
 
 ## Planning, and the share that proves
 
@@ -142,6 +148,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [A client that outlasts its network](outlasting-her-network.md)
 - [The client's listed failures, judged](clients-limits-judged.md)
 - [A program for Windows and macOS](other-systems.md)
+- [Following her home](following-her-home.md)
 
 ## Links and the wire
 
@@ -210,6 +217,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [The aims of 0.9.0](aims-of-0.9.0.md)
 - [Three questions at scale, before 0.9.0](three-questions-at-scale.md)
 - [The last of the field](the-last-of-the-field.md)
+- [What the mends after 0.9.0 cost a calm day](the-cost-of-the-mends.md)
 
 ## Running a network
 
@@ -224,6 +232,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Details below the manual](details-below-the-manual.md)
 - [The manual, by reader](the-manual-by-reader.md)
 - [Upgrading a used network from 0.8.0](upgrading-a-used-network.md)
+- [One history of the keys](one-history-of-keys.md)
 
 ## The lab
 
@@ -255,3 +264,5 @@ An entry describes the code as it was then, and later entries replace some earli
 - [A test excuses a late message only on evidence](excuses-need-evidence.md)
 - [Trying to get a false certificate](breaking-the-answers.md)
 - [Trying to break rests, a silent bureau's verdict, and a change of keys](breaking-rests-and-keys.md)
+- [One row for each open bug](the-list-of-known-issues.md)
+- [Power cuts on one machine](power-cuts-on-one-machine.md)
