@@ -38,7 +38,8 @@ fn she_joins_sends_travels_and_is_told_what_is_wrong() {
     let folded = format!("\u{feff}{}\r\n{}\r\n", &invitation[..70], &invitation[70..]);
     assert!(fed(&network, &["join", "-", "--home", "ana"], folded.as_bytes()).ok().contains(BUREAU));
     network.run(&["join", &invitation, "--home", "thief"]).fails(1, "already used");
-    ana(&network, &["join", &invitation]).fails(2, "already in use");
+    assert!(ana(&network, &["join", &invitation]).ok().contains("had already joined"));
+    ana(&network, &["join", &invitation, "--never", FAR]).fails(2, "already in use");
     // A join that was cut short after the invitation was spent is finished by running it again.
     fs::remove_file(network.path("ana/node.toml")).unwrap();
     ana(&network, &["join", &invitation]).ok();
