@@ -65,7 +65,9 @@ impl Course {
         // No time keeps a circuit out of a region that is waived, so this must, whatever the planner says.
         if bounds.never_once() && !planted(Fault::WaivedRelays) {
             let regions = borders.regions(bounds)?;
-            if nodes.iter().any(|node| regions.touches(node.disc())) {
+            // She never calls the endpoint, and her disc of it may be outdated until this circuit has a lease.
+            let is_left_to_the_proof = session.waived.is_empty() && policy == bounds;
+            if (if is_left_to_the_proof { relays } else { nodes }).iter().any(|node| regions.touches(node.disc())) {
                 return Err(Reason::PastLimits);
             }
         }
