@@ -36,7 +36,7 @@ fn start_relay(site: &mut Network, before: &[&str]) {
 
 fn await_answer(site: &Network) {
     let ask = || site.run(&["relay", "status", "--home", "relay", "--json"]).out;
-    eventually("the relay answers", || serde_json::from_str::<serde_json::Value>(&ask()));
+    eventually("the relay answers", || Some(ask()).filter(|told| told.contains("\"key\"")).ok_or(()));
 }
 
 #[test]

@@ -82,7 +82,8 @@ fn an_endpoint_without_the_directory_stops_serving_a_client_that_ignores_its_lea
 }
 
 /// A landmark's restarts make far more snapshots before the directory goes back than it can make again afterwards.
-/// Any node that remembered them would close that directory. So the log is down meanwhile, and the others lose their disks.
+/// Any node that remembered them would close that directory. So the log is down meanwhile, and the others go back too.
+/// Anchors on empty disks would lose their surveys, and carry nothing.
 #[test]
 fn an_older_snapshot_accepted() {
     let mut world = small("rewind", 7);
@@ -91,13 +92,15 @@ fn an_older_snapshot_accepted() {
     let at_s = world.settings.duration_s / 2.0 - 0.5;
     world.events.push(Event { at_s, action: Action::Kill(Node::Log(Which::All)) });
     let landmarks = (0..world.relays.len()).filter(|relay| world.relays[*relay].landmark).map(Node::Relay);
-    let others = (0..world.endpoints.len()).map(Node::Endpoint).chain([Node::Planner(Which::All)]);
-    for node in Vec::from_iter(landmarks.chain(others)) {
+    let anchors = Vec::from_iter(landmarks.chain((0..world.endpoints.len()).map(Node::Endpoint)));
+    world.events.retain(|event| !matches!(event.action, Action::Wipe(Node::Endpoint(_))));
+    world.events.splice(..0, anchors.iter().map(|&node| Event { at_s: 0.0, action: Action::Backup(node) }));
+    let planners = Node::Planner(Which::All);
+    for (node, back) in
+        anchors.into_iter().map(|it| (it, Action::Rollback(it))).chain([(planners, Action::Wipe(planners))])
+    {
         world.events.push(Event { at_s, action: Action::Kill(node) });
-        // The world wipes the endpoints itself.
-        if !matches!(node, Node::Endpoint(_)) {
-            world.events.push(Event { at_s: at_s + 0.6, action: Action::Wipe(node) });
-        }
+        world.events.push(Event { at_s: at_s + 0.6, action: back });
     }
     catches("OlderSnapshot", &world, Fault::OlderSnapshot);
 }

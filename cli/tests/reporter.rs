@@ -39,7 +39,7 @@ fn she_joins_sends_travels_and_is_told_what_is_wrong() {
     assert!(fed(&network, &["join", "-", "--home", "ana"], folded.as_bytes()).ok().contains(BUREAU));
     network.run(&["join", &invitation, "--home", "thief"]).fails(1, "already used");
     assert!(ana(&network, &["join", &invitation]).ok().contains("had already joined"));
-    ana(&network, &["join", &invitation, "--never", FAR]).fails(2, "already in use");
+    ana(&network, &["join", &invitation, "--never", FAR]).fails(2, "joined with this invitation already");
     // A join that was cut short after the invitation was spent is finished by running it again.
     fs::remove_file(network.path("ana/node.toml")).unwrap();
     ana(&network, &["join", &invitation]).ok();

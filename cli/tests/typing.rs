@@ -73,8 +73,13 @@ fn no_command_sends_her_key_or_a_part_of_her_policy_or_less_than_she_gave() {
     let invitation = network.invite("ana");
     network.run(&["join", &invitation, "--home", "ana", "--never", "FR"]).fails(1, "the bureau is in FR");
     network.run(&["join", &invitation, "--home", "ana", "--never", FAR]).ok();
-    let forecast = network.run(&["forecast", "--home", "ana", "--from", "Paris, FR", "--never", "FR,DE"]);
-    assert!(forecast.out.contains("the bureau is in FR") && !forecast.out.contains("In the way"), "{forecast:?}");
+    // Her saved policy says whom she may call. Under this one that is nobody, so no planner names what is in the way.
+    for (saved, is_asked) in [("FR,DE", false), (FAR, true)] {
+        network.run(&["settings", "--home", "ana", "--never", saved]).ok();
+        let forecast = network.run(&["forecast", "--home", "ana", "--from", "Paris, FR", "--never", "FR,DE"]);
+        assert!(forecast.out.contains("the bureau is in FR"), "{forecast:?}");
+        assert_eq!(forecast.out.contains("In the way"), is_asked, "{forecast:?}");
+    }
     let key = fs::read_to_string(network.path("ana/identity.key")).unwrap();
     let area = r#"{"type":"Polygon","coordinates":[[[0,0],[1,0],[1,1],[0,0]]]}"#;
     ["old", "Iran"].iter().for_each(|name| fs::create_dir(network.path(name)).unwrap());

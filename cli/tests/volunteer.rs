@@ -25,7 +25,10 @@ fn restart(network: &mut Network, name: &str, options: &[&str]) {
 }
 
 fn status(network: &Network, name: &str) -> Value {
-    eventually("an answer", || serde_json::from_str(&network.run(&["relay", "status", "--home", name, "--json"]).out))
+    eventually("an answer", || {
+        let ran = network.run(&["relay", "status", "--home", name, "--json"]);
+        serde_json::from_str(&ran.out).ok().filter(|told: &Value| told["key"].is_string()).ok_or(ran)
+    })
 }
 
 #[track_caller]
