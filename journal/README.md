@@ -217,7 +217,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [The aims of 0.9.0](aims-of-0.9.0.md)
 - [Three questions at scale, before 0.9.0](three-questions-at-scale.md)
 - [The last of the field](the-last-of-the-field.md)
-- [What the mends after 0.9.0 cost a calm day](the-cost-of-the-mends.md)
+- [What the mends after 0.9.0 cost a calm day](a-calm-day-after-the-mends.md)
 
 ## Running a network
 

@@ -14,3 +14,6 @@ A capture had also shown more cued cells on some stopped circuits than their pro
 **Tests.** `more_relays_beside_those_of_a_stopped_circuit_make_no_new_one` in the prover, and the engine's `tests/stops.rs`.
 
 **Cost.** Once a session has stopped a circuit, each clearance looks up as many as 43 sums in place of one.
+
+**Still open.** The case passed after the fix, and failed in a later run on a busy machine: at 1 stop of 9, the longer circuit carried the 32 round trips that followed the one which passed the count.
+They may have left before that verdict came. That was not traced.
