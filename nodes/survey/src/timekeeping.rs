@@ -134,6 +134,8 @@ impl Timekeeping {
                     let may_be_one = round.silent == 0 || own.is_one_machine && own.replicas == round.replicas();
                     (own.replicas, own.is_one_machine) = (round.replicas(), may_be_one && has_one_clock(round));
                 }
+                // With ties of its own to most replicas, it needs the earlier release's weaker rule no longer.
+                self.is_inherited &= has_untied(own);
                 (self.phase, self.vouched_ms, self.doubts) = (Phase::Named, Some(round.asked_ms), 0);
                 return None;
             }

@@ -146,6 +146,16 @@ fn an_upgrade_keeps_each_survey_that_the_earlier_releases_readings_bear_out() {
 }
 
 #[test]
+fn one_voucher_no_longer_suffices_once_an_upgraded_anchor_has_its_own_ties() {
+    let mut model = Model::<released::Released>::new(1);
+    each(Stop, ANCHORS).into_iter().for_each(|event| _ = model.undergo(event));
+    let mut model = model.upgraded();
+    assert_eq!(surveyed_after(&mut model, &[&each(Start, ANCHORS)]), [true; ANCHORS]);
+    let along = [Doze(0b001, 0b001, HOUR_S), Reboot(1), Reboot(2), PowerCycle(1), PowerCycle(2), Rounds(9), Wake];
+    assert_eq!(surveyed_after(&mut model, &[&along]), [false; ANCHORS]);
+}
+
+#[test]
 #[should_panic(expected = "a known issue")]
 fn known_issue_a_woken_anchor_works_until_its_next_round() {
     let mut model = Model::<Present>::new(1);
