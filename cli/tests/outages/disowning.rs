@@ -78,9 +78,11 @@ fn a_revoked_anchor_is_disowned_only_by_its_true_key() {
 
 #[test]
 fn no_copy_of_the_folder_disowns_by_name_once_an_anchor_is_revoked() {
-    let network = crate::common::Network::start();
+    let mut network = crate::common::Network::start();
     let key = alibi_base::Home::new(network.home_of("relay-7300")).identity().unwrap().public();
     network.run(&["admin", "revoke", "tower"]).ok();
+    // It would go on writing to its home.
+    network.kill("relay-7300");
     let (retired, home) = (network.path(&format!("alibi-network/retired/{key}")), network.home_of("relay-7300"));
     let is_refused = || network.run(&["admin", "disown", "paris", "--from", "2020-01-01"]).fails(2, &key.to_string());
     is_refused();
