@@ -125,7 +125,7 @@ impl<'a> Simulation<'a> {
                 queue: Queue::new(nanos(UPTIME)),
                 courier,
                 tunnels: Tunnels::new(transit, timeline, world.settings.seed),
-                processor: transit.packets_per_s.map(|per_s| Processor::new(per_s, world.settings.seed)),
+                processor: Processor::new(transit, world.settings.seed),
                 packets: Default::default(),
                 census: Default::default(),
                 scored_ns,

@@ -16,6 +16,12 @@ pub struct Transit {
     /// As if on a machine that carries at most this many packets a second in the scored time, and queues the rest
     #[arg(long, value_name = "N")]
     pub packets_per_s: Option<u32>,
+    /// As if a host stalled each core of the machine for this part of the scored time, at random moments
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=90))]
+    pub stolen_percent: u8,
+    /// How long each such stall is on average [default: 2]
+    #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u16).range(1..))]
+    pub theft_ms: Option<u16>,
     /// As if each planner could answer at most this many requests a second
     #[arg(long, value_name = "N")]
     pub plans_per_s: Option<u32>,
