@@ -7,6 +7,7 @@ use std::io::Write;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
+use common::stalls::assert_speed;
 use common::{BUREAU, FAR, LOG_PORTS, Network, PLACE, Ran, eventually};
 
 /// Runs one of Ana's commands.
@@ -53,7 +54,8 @@ fn she_joins_sends_travels_and_is_told_what_is_wrong() {
     assert!(ana(&network, &["doctor", "--service", "echo"]).ok().contains("ready"));
 
     let sent = network.send("ana", "harbour", "<b>héllo</b>");
-    assert!(sent.err.contains("Proved and saved") && sent.err.contains("(at any speed)"), "{sent:?}");
+    assert!(sent.err.contains("Proved and saved"), "{sent:?}");
+    assert_speed(&sent.err, "(at any speed)", "(in fibre)");
     assert_eq!(sent.ok(), "<b>héllo</b>");
     let (send, long) = (["send", "--home", "ana", "--service", "echo", "--story", "harbour"], "long ".repeat(13_000));
     assert_eq!(fed(&network, &send, long.as_bytes()).ok(), long);
@@ -226,9 +228,8 @@ fn a_reporter_can_choose_echo_on_a_steady_machine_and_an_audit_can_require_it() 
     assert!(ana(&network, &["settings", "--echo"]).ok().contains("Timing: echo"));
     network.prove("ana", "echo", "hello");
     assert!(audit("echo").ok().contains("echo is required"));
-    assert!(
-        network.run(&["verify", "b", "--network", "editor/network.toml"]).ok().contains("1 Proved at any speed, and 0")
-    );
+    let said = network.run(&["verify", "b", "--network", "editor/network.toml"]).ok();
+    assert_speed(&said, "1 Proved at any speed, and 0", "0 Proved at any speed, and 1");
 }
 
 #[test]

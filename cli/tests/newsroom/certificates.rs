@@ -20,6 +20,7 @@ use serde_json::Value;
 
 use crate::bureaus::with_lyon;
 use crate::common::gate::Gate;
+use crate::common::stalls::assert_speed;
 use crate::common::{LOG_PORTS, WITNESS};
 use crate::{Newsroom, STORY, noise};
 
@@ -190,7 +191,8 @@ fn an_item_that_is_killed_in_mid_upload_resumes_to_all_content_proved() {
     let facts = facts_once(&room, |_| true);
     assert!(facts["content"] == "proved" && facts["attempts"]["unclosed"].as_u64() > Some(0), "{facts}");
     let verify = format!("verify edna-items/{item}/certificate.json --network edna/network.toml --file film");
-    assert!(room.run(&verify).ok().contains("all content Proved at any speed; at least "));
+    let said = room.run(&verify).ok();
+    assert_speed(&said, "all content Proved at any speed; at least ", "all content Proved in fibre; at least ");
 }
 
 #[test]
