@@ -2,7 +2,7 @@
 """Runs one of the `peak` worlds, and prints its figures last, as a line of JSON.
 
 Options that it does not know go to `alibi lab world`: give it --seed, and --relays and --pings for real sites and delays.
-For a baseline, give an earlier release as --alibi and this one as --written-by. Both then run the same world.
+For a baseline, give 0.9.0 or later as --alibi and this one as --written-by. Both then run the same world.
 """
 
 import argparse
@@ -23,10 +23,9 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from world import rounded
+from world import rounded, verdict
 
 ROWS = ["calm", "cold", "echo", "burst", "double", "site", "deaths", "exodus", "return", "steal"]
-IN_TIME_US = 4_000_000
 WINDOW_S = 5
 # A cold start's steady rate is that of its last seconds.
 STEADY_S = 20
@@ -36,7 +35,6 @@ HEAVY = 0.1
 STOLEN_SHARE, MEAN_THEFT_S = 0.2, 0.002
 FIGURES = [
     "share_of_offered", "share_of_sent", "reply_overhead_p99_ms", "saved_p99_ms", "held_p99_ms", "cpu_us_per_round_trip",
-    "false_proofs", "lost_receipts", "broken_promises",
 ]
 
 
@@ -76,21 +74,6 @@ def offers_in(history: Path) -> Iterator[tuple[str, int, int | None]]:
         yield clients[0], min(offered_us), None if None in saved_us else max(saved_us)
 
 
-def in_time_by_second(report: dict[str, Any], history: Path) -> list[float]:
-    """Each second's Proved and saved, times the share of them that was in time among the clients that were kept.
-
-    Releases before 0.9.0 do not report that, so it is worked out in this way for all.
-    """
-    saved, in_time = Counter[int](), Counter[int]()
-    for _, offered_us, saved_us in offers_in(history):
-        if saved_us is not None:
-            saved[offered_us // 1_000_000] += 1
-            in_time[offered_us // 1_000_000] += saved_us - offered_us <= IN_TIME_US
-    overall = in_time.total() / max(1, saved.total())
-    shares = (in_time[second] / saved[second] if saved[second] else overall for second in range(sys.maxsize))
-    return [count * share for count, share in zip(report["proved_saved_by_second"], shares, strict=False)]
-
-
 def shares_by_sender(clients: Path, history: Path) -> dict[str, float]:
     """The share of offers that was Proved and saved, by kind of sender, among the clients that were kept."""
     with clients.open(encoding="utf-8", newline="") as file:
@@ -121,7 +104,8 @@ def row_figures(row: str, in_time: list[float], report: dict[str, Any]) -> dict[
         steady = mean(in_time[-STEADY_S:])
         short = [start for start, rate in enumerate(windows(in_time)) if rate < BACK * steady]
         # This is the end of the first window from which none is short.
-        return {"steady_per_s": steady, "at_90_percent_s": max(short, default=-1) + 1 + WINDOW_S}
+        at_90_percent_s = max(short, default=-1) + 1 + WINDOW_S
+        return {"steady_per_s": steady, "at_90_percent_s": at_90_percent_s, "first_seconds": in_time[: 2 * WINDOW_S + 1]}
     if row in ("calm", "echo", "steal"):
         return {"worst_5s_per_s": min(windows(in_time))}
     at_s = round(len(in_time) / 4)
@@ -137,23 +121,14 @@ def figures(row: str, run: Path, began_s: float | None) -> dict[str, object]:
     """If the clients started only in the scored time, `began_s` is how far into that the lab itself did."""
     report = json.loads((run / "report.json").read_text(encoding="utf-8"))
     first_s = 0 if began_s is None else int(began_s + report["lab"]["ready_s"])
-    in_time = in_time_by_second(report, run / "history.jsonl")[first_s:]
+    in_time = report["in_time_by_second"][first_s:]
     found = {"row": row, "offered_per_s": mean(report["offered_by_second"][first_s:]), "in_time_per_s": mean(in_time)}
-    if "in_time_by_second" in report:
-        found["as_reported"] = mean(report["in_time_by_second"][first_s:])
     found |= row_figures(row, in_time, report) | {"by_5s": windows(in_time)[::WINDOW_S]}
-    found |= {name: rounded(report[name]) for name in FIGURES}
+    found |= {name: rounded(report[name]) for name in FIGURES} | verdict(report)
     refusals = Counter(report["refusal_reasons"]).most_common(5)
     found["refused"] = {cause: round(count / report["offered"], 3) for cause, count in refusals}
     found["cpu_s"] = {role: round(cost["cpu_s"]) for role, cost in report.get("lab", {}).get("roles", {}).items()}
     return found
-
-
-def drop_column(table: Path, name: str) -> None:
-    with table.open(encoding="utf-8", newline="") as file:
-        rows = list(csv.reader(file))
-    with table.open("w", encoding="utf-8", newline="") as file:
-        csv.writer(file).writerows([cell for cell, head in zip(row, rows[0], strict=True) if head != name] for row in rows)
 
 
 def write_world(options: argparse.Namespace, world_options: list[str], world: Path) -> None:
@@ -161,9 +136,6 @@ def write_world(options: argparse.Namespace, world_options: list[str], world: Pa
     scale = options.scale * (0.1 if options.row == "deaths" else 1)
     command = [options.written_by or options.alibi, "lab", "world", name, f"--scale={scale}", *world_options]
     subprocess.run([*command, "--out", world], check=True, stdout=sys.stderr)
-    for column in ("uploads", "anyway"):
-        if options.written_by and f"--{column}" not in world_options:
-            drop_column(world / "clients.csv", column)
     if options.warmup_s is not None:
         settings = world / "world.toml"
         text = re.sub(r"(?m)^warmup_s = .*", f"warmup_s = {options.warmup_s}", settings.read_text(encoding="utf-8"))
@@ -179,7 +151,7 @@ def main() -> int:
     parser.add_argument("--warmup-s", type=int, help="in place of the world's own")
     parser.add_argument("--at-once", action="store_true", help="start all clients and their load in one instant")
     parser.add_argument("--sim", action="store_true", help="run the simulator, in which no processor is ever busy")
-    parser.add_argument("--keep-clients", type=float, default=0.03, help="the sample that shows what was in time")
+    parser.add_argument("--keep-clients", type=float, default=0.03, help="the sample whose history is kept")
     parser.add_argument("--listen", default="127.0.0.1:7900", help="a free address, for --at-once")
     parser.add_argument("--out", type=Path, help="keep the world and the run in this folder")
     options, world_options = parser.parse_known_args()

@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from statistics import fmean
 from typing import Any
 
 PHASES = ["Held before it leaves", "On its way, until the reply", "Reply to saved"]
@@ -77,8 +78,29 @@ def clients(offers: list[Offer], first_offers: dict[str, float]) -> None:
     table([f"{len(firsts):,} of {len(first_offers):,} clients ever proved; s from her first offer", *QUANTILES], rows)
 
 
+def first_second(report: dict[str, Any]) -> int:
+    """A host that is late for its run begins some way into the scored time."""
+    return next((second for second, offered in enumerate(report["offered_by_second"]) if offered), 0)
+
+
+def course(report: dict[str, Any], step_s: int) -> None:
+    """The mean of every few seconds: offers and packets in thousands, and times in cores."""
+    meters = report["lab"]["by_second"] | {"offered": report["offered_by_second"], "in time": report["in_time_by_second"]}
+    packets = sorted(name for name in meters if name.startswith("packets."))
+    times = sorted(name for name in meters if name.endswith("_s") or name.startswith("cpu_s."))
+    times.remove("earth_late_s")
+    starts = range(first_second(report), len(meters["idle_s"]), step_s)
+    means = {name: [fmean(counts[start : start + step_s]) for start in starts] for name, counts in meters.items()}
+    rows = [[name, *(f"{mean / 1e3:.1f}" for mean in means[name])] for name in ["offered", "in time", *packets]]
+    rows += [[name, *(f"{mean:.1f}" for mean in means[name])] for name in times]
+    delivered = map(sum, zip(*(means[name] for name in packets if name != "packets.dropped")))
+    late_ms = (1e3 * late_s / max(1, count) for late_s, count in zip(means["earth_late_s"], delivered))
+    rows.append(["The Earth's mean lateness, in ms", *(f"{late:.1f}" for late in late_ms)])
+    table(["From second", *(str(start - starts[0]) for start in starts)], rows)
+
+
 def machines(report: dict[str, Any]) -> None:
-    seconds, proved = len(report["offered_by_second"]), max(1, report["proved_saved"])
+    seconds, proved = len(report["offered_by_second"]) - first_second(report), max(1, report["proved_saved"])
     roles = {name: role | role["spent"] for name, role in report["lab"]["roles"].items()}
     spare_s = report["lab"]["earth"]["spare_s"]
     roles["lab"]["cpu_s"] += roles.pop("earth")["cpu_s"]
@@ -102,11 +124,16 @@ def machines(report: dict[str, Any]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run", type=Path)
-    run = parser.parse_args().run
-    offers, first_offers = read(run / "history.jsonl")
+    parser.add_argument("--step-s", type=int, default=5, help="the seconds in each column of the last table")
+    options = parser.parse_args()
+    offers, first_offers = read(options.run / "history.jsonl")
     requests([offer for offer in offers if offer.offered >= 0])
     clients(offers, first_offers)
-    machines(json.loads((run / "report.json").read_text(encoding="utf-8")))
+    report = json.loads((options.run / "report.json").read_text(encoding="utf-8"))
+    machines(report)
+    if "by_second" in report["lab"]:
+        print()
+        course(report, options.step_s)
 
 
 if __name__ == "__main__":

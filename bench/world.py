@@ -17,8 +17,7 @@ from typing import Any
 FIGURES = [
     "offered", "proved_saved_per_s", "provable", "provable_staged", "share_of_offered", "share_of_sent",
     "reply_overhead_p99_ms", "lossless_overhead_p99_ms", "saved_p99_ms", "held_p99_ms", "busy_share",
-    "unanswered_share", "longest_saving_gap_ms", "cpu_us_per_round_trip", "detoured", "false_proofs",
-    "lost_receipts", "broken_promises",
+    "unanswered_share", "longest_saving_gap_ms", "cpu_us_per_round_trip", "detoured",
 ]
 
 
@@ -26,8 +25,15 @@ def rounded(figure: object) -> object:
     return float(f"{figure:.5g}") if isinstance(figure, float) else figure
 
 
+def verdict(report: dict[str, Any]) -> dict[str, object]:
+    """Nobody knows how many receipts were lost in a run that did not read them all back."""
+    is_unread = any("P3 is unchecked" in promise for promise in report["broken_promises"])
+    lost = "unknown" if is_unread else report["lost_receipts"]
+    return {"false_proofs": report["false_proofs"], "lost_receipts": lost, "broken_promises": report["broken_promises"]}
+
+
 def headline(report: dict[str, Any]) -> dict[str, object]:
-    figures = {name: report[name] for name in FIGURES if name in report}
+    figures = {name: report[name] for name in FIGURES if name in report} | verdict(report)
     for kind, counts in report.get("by_policy", {}).items():
         figures[kind] = counts["proved_saved"] / max(1, counts["offered"])
         if "provable_staged" in counts:

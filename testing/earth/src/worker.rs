@@ -52,6 +52,10 @@ pub struct Traffic {
     pub delivered: u64,
     /// Those of them that were tagged as a round trip's payload.
     pub payload: u64,
+    /// Those that were the cooperative's calls.
+    pub calls: u64,
+    /// The rest, by the low half of their first byte.
+    pub untagged: [u64; 16],
     /// Lost, cut off, or turned away by a full queue.
     pub dropped: u64,
     pub late_ns: u64,
@@ -244,12 +248,16 @@ impl Worker {
     }
 
     fn send(&mut self, datagram: &[u8], due_ns: u64, late_ns: u64) {
-        let (frame, ..) = Frame::read(datagram).expect("a worker wrote it");
+        let (frame, bytes, _) = Frame::read(datagram).expect("a worker wrote it");
         let (shared, cell) = (&*self.shared, Mark::read(frame.tag).payload());
         let Some(to) = lands(shared, &frame, due_ns) else { return self.traffic.dropped += 1 };
         shared.node(to).seat.count_packet();
         self.traffic.delivered += 1;
-        self.traffic.payload += u64::from(cell.is_some());
+        match (cell, frame.kind) {
+            (Some(_), _) => self.traffic.payload += 1,
+            (None, Kind::Quic) => self.traffic.calls += 1,
+            (None, _) => self.traffic.untagged[usize::from(bytes.first().unwrap_or(&u8::MAX) & 0xf)] += 1,
+        }
         self.traffic.late_ns += late_ns;
         self.traffic.lateness.count(late_ns);
         self.traffic.over_a_millisecond_late += u64::from(late_ns > VERY_LATE_NS);
@@ -304,6 +312,8 @@ impl Traffic {
     pub(crate) fn add(&mut self, more: Self) {
         self.delivered += more.delivered;
         self.payload += more.payload;
+        self.calls += more.calls;
+        self.untagged.iter_mut().zip(more.untagged).for_each(|(count, more)| *count += more);
         self.dropped += more.dropped;
         self.late_ns += more.late_ns;
         self.lateness = self.lateness.and(more.lateness);

@@ -314,6 +314,9 @@ fn a_log_that_cannot_be_read_to_its_end_fails_the_run_and_only_what_was_read_can
     let summary = judge.finish_unread();
     assert_eq!([Fault::ReceiptLost, Fault::ReceiptUnread].map(|fault| summary.found(fault)), [2, 1]);
     assert_eq!(summary.broken_promises().len(), 2);
+    let report = report(&summary);
+    assert_eq!((report.lost_receipts, report.unread_receipts), (2, 1));
+    assert!(report.to_string().contains("1 unread, and so up to 3 lost receipts"), "{report}");
 }
 
 #[test]

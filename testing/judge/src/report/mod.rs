@@ -69,6 +69,8 @@ pub struct Report {
     #[serde(flatten)]
     pub whole_run: WholeRun,
     pub lost_receipts: u64,
+    /// Saved ones that the log fell silent before. Any of them may be lost too.
+    pub unread_receipts: u64,
     pub broken_promises: Vec<String>,
 
     pub circuit_switches_per_minute: f64,
@@ -169,6 +171,7 @@ impl Report {
             relay_processes: costs.relay_processes,
             whole_run: totals.whole_run,
             lost_receipts: summary.found(Fault::ReceiptLost),
+            unread_receipts: summary.found(Fault::ReceiptUnread),
             broken_promises: summary.broken_promises(),
             circuit_switches_per_minute: totals.switches as f64 * 60.0 / duration_s,
             busiest_operator: busiest_operator(world, summary, hops),

@@ -117,7 +117,11 @@ impl Report {
             ));
             lines.push(("Other clients", format!("{} before, {} during", percent(before), percent(during))));
         }
-        lines.push(("Whole run", format!("{}, {} lost receipts", self.whole_run, self.lost_receipts)));
+        let lost = match (self.lost_receipts, self.unread_receipts) {
+            (lost, 0) => lost.to_string(),
+            (lost, unread) => format!("{unread} unread, and so up to {}", lost + unread),
+        };
+        lines.push(("Whole run", format!("{}, {lost} lost receipts", self.whole_run)));
         lines
     }
 }

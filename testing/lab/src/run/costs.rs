@@ -7,6 +7,7 @@ use alibi_earth::{Lateness, Traffic};
 use alibi_judge::Costs;
 use serde::{Deserialize, Serialize};
 
+use super::seconds::Seconds;
 use crate::stage::Stage;
 use crate::stage::meters::{Spent, Unused};
 use crate::stage::processes::Usage;
@@ -45,6 +46,8 @@ pub struct Measured {
     /// In the scored time.
     #[serde(default)]
     pub machine: Unused,
+    #[serde(default)]
+    pub by_second: Seconds,
     /// Nodes that ended although no event killed them.
     pub crashed: Vec<String>,
     pub events_without_a_leader: usize,
@@ -127,6 +130,7 @@ impl Measured {
             over_a_millisecond_late: self.earth.over_a_millisecond_late + other.earth.over_a_millisecond_late,
             spare_s: self.earth.spare_s + other.earth.spare_s,
         };
+        self.by_second.merge(other.by_second);
         self.crashed.extend(other.crashed);
         self.events_without_a_leader += other.events_without_a_leader;
         self.disk_faults_skipped += other.disk_faults_skipped;

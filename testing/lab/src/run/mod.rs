@@ -5,6 +5,7 @@ mod findings;
 pub(crate) mod output;
 pub(crate) mod readback;
 pub(crate) mod recorder;
+mod seconds;
 
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver};
@@ -19,6 +20,7 @@ use findings::Findings;
 pub use findings::merge;
 use output::Output;
 use recorder::{Input, Recorder};
+use seconds::Seconds;
 
 use crate::director::Director;
 use crate::load::Crews;
@@ -129,11 +131,13 @@ fn drive(stage: &Stage, mut director: Director, timeline: Timeline) -> anyhow::R
         timeline.sleep_until(duration_s * f64::from(step) / f64::from(steps));
         Reading::take(stage)
     };
-    let (performed, readings) = std::thread::scope(|scope| {
+    let (performed, readings, by_second) = std::thread::scope(|scope| {
         let reading = scope.spawn(|| (0..=steps).map(read_at).collect::<Vec<_>>());
+        let watching = scope.spawn(|| Seconds::watch(stage, timeline));
         let performed = director.run_until(duration_s).and_then(|()| director.restore_replicas());
         let performed = performed.inspect_err(|error| tracing::error!("{error:#}"));
-        (performed, reading.join().expect("reading meters doesn't panic"))
+        let calm = "reading meters doesn't panic";
+        (performed, reading.join().expect(calm), watching.join().expect(calm))
     });
     let (crews, start) = (director.crews.ids(), Instant::now());
     while start.elapsed() < DRAINING && crews.iter().any(|&id| stage.processes.is_running(id)) {
@@ -142,6 +146,7 @@ fn drive(stage: &Stage, mut director: Director, timeline: Timeline) -> anyhow::R
     crews.into_iter().try_for_each(|id| stage.processes.kill(id))?;
     performed?;
     let measured = Measured {
+        by_second,
         events_without_a_leader: director.missed,
         disk_faults_skipped: director.bad_disks.skipped,
         ..Measured::new(&readings)

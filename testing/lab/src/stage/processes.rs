@@ -116,16 +116,37 @@ impl Processes {
         state.crashed.clone()
     }
 
+    /// Each running process's role and id. This one is the lab.
+    fn running(state: &State) -> Vec<(&'static str, u32)> {
+        let running = state.running.values().map(|process| (process.role, process.child.id()));
+        running.chain([("lab", std::process::id())]).collect()
+    }
+
+    /// By role, since the start.
+    pub fn cpu(&self) -> BTreeMap<&'static str, Duration> {
+        let state = self.state.lock();
+        let (mut roles, running) = (state.spent.clone(), Self::running(&state));
+        drop(state);
+        running.into_iter().for_each(|(role, pid)| *roles.entry(role).or_default() += cpu_time(pid));
+        roles
+    }
+
+    /// Of the role's processes that still run.
+    pub fn spent_by(&self, role: &str) -> Spent {
+        let running = Self::running(&self.state.lock());
+        running
+            .iter()
+            .filter(|(its, _)| *its == role)
+            .map(|&(_, pid)| Spent::by(pid))
+            .fold(Spent::default(), Spent::and)
+    }
+
     /// By role, since the start.
     pub fn usage(&self) -> BTreeMap<&'static str, Usage> {
-        let state = self.state.lock();
-        let mut roles: BTreeMap<_, _> =
-            state.spent.iter().map(|(&role, &cpu)| (role, Usage { cpu, ..Usage::default() })).collect();
-        let running = state.running.values().map(|process| (process.role, process.child.id()));
-        let running: Vec<_> = running.chain([("lab", std::process::id())]).collect();
-        drop(state);
         // The CPU times come first, since the rest takes a while to read.
-        running.iter().for_each(|&(role, pid)| roles.entry(role).or_default().cpu += cpu_time(pid));
+        let mut roles: BTreeMap<_, _> =
+            self.cpu().into_iter().map(|(role, cpu)| (role, Usage { cpu, ..Usage::default() })).collect();
+        let running = Self::running(&self.state.lock());
         for (role, pid) in running {
             let usage = roles.entry(role).or_default();
             usage.processes += 1;
