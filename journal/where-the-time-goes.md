@@ -98,3 +98,63 @@ A build with [the crowd's control](the-endpoint-sees-the-crowd.md) and [the chea
 - **The onset is what is left.** In a burst the clients' threads take the most, and the endpoint cannot see their wait.
 - **The engine's gain does not show.** Clients cost 189 µs here, and 158 to 195 before, on other days and hosts. No runs alternated.
 - **Receipts on a calm day take 3.2 s at p99, where they took 2.0.** Over a tenth are that slow. The likely cause is that the limit from the clients' start is still in force, and their claims gather longer. That was not traced.
+
+## At the limits, after 0.9.0
+
+`44e0d464`, with [counters for each second](../docs/internals/report.md#reportjson) added, and Tor's relays. One run each, on seeds 8101 to 8103, and the host took under a core. No promise broke, and every receipt was read back.
+The cold start ran for 33 s. The other two ran for 40 s, and their trouble began at 10 s.
+
+| | `cold --at-once` | `exodus` | `burst` |
+|---|---|---|---|
+| The limit | The steady rate in 2 s | No dip: the other four fifths have room, and a repair is three round trips | No dip: an offer that is refused needs no packet |
+| How long it took | Nothing for 21 s, and 6,100 a second at 32 s | From 24,708 to 4,900 in the worst 5 s, and 17 s to have 90% again | From 24,063 to 7,726, and 7 s to have 90% again |
+| Refused, and as `Busy`, in % of offers | 97; 10 | 38; 14 | 60; 34 |
+| Held before it leaves, in ms: half, 90%, 99%, the last | 202; 1,673; 6,853; 9,892 | 0.4; 444; 5,216; 9,932 | 0.5; 600; 4,907; 9,935 |
+| On its way | 106; 276; 427; 4,447 | 124; 271; 891; 2,208 | 127; 253; 937; 2,330 |
+| Reply to saved | 1,189; 2,000; 2,892; 9,284 | 1,345; 2,025; 3,222; 11,363 | 1,364; 2,027; 3,188; 4,759 |
+| A client's first offer to her first receipt, in s: half, 90%, the last | 29; 33; 37, of the 17% who had any | 1.3; 9; 69 | 1.2; 7; 62 |
+| What took longest in the slowest 1% | Held, 90% | Held, 83% | Held, all |
+| Cores computing, in the kernel, and threads waiting: clients | 4.1; 1.3; 3 | 3.9; 0.9; 2 | 4.5; 1.5; 10 |
+| Endpoints | 3.7; 1.9; 27 | 2.5; 2.1; 7 | 2.5; 2.0; 14 |
+| Relays | 3.1; 3.1; 45 | 3.1; 2.3; 14 | 2.5; 3.3; 17 |
+| Planners | 1.4; 0.3; 10 | 0.8; 0.1; 2 | 0.6; 0.1; 3 |
+| The log | 0.4; 0.2; 2 | 0.7; 0.2; 1 | 0.7; 0.2; 2 |
+| The lab and its Earth | 2.6; 5.8; 7 | 2.8; 7.3; 7 | 3.1; 6.7; 9 |
+| Cores that polled for nothing, were idle, and waited for a disk | 2.6; 2.8; 0.3 | 2.2; 4.3; 0.1 | 2.1; 3.4; 0.1 |
+
+### Packets by cause
+
+These are thousands a second, in steps of 5 s from the start or the trouble. *Control* cells travel in a circuit and hold no payload: probes, claims, and talk with planners and bureaus. *Calls* are between the cooperative's nodes.
+
+| | Before | `cold --at-once` | `exodus` | `burst` |
+|---|---|---|---|---|
+| Offers in time | 24 | 0; 0; 0; 0; 0.3; 2.1; 5.2 | 6.2; 9.1; 18; 21; 23 | 7.7; 20; 19; 23 |
+| Payload | 215 | 0; 0; 0; 0; 2; 17; 43 | 99; 93; 175; 195; 206 | 130; 203; 204; 205 |
+| Control | 78 | 23; 135; 187; 363; 289; 145; 90 | 192; 208; 114; 86; 84 | 241; 169; 91; 71 |
+| Set-up | 4 | 67; 81; 100; 50; 27; 6; 8 | 24; 24; 8; 5; 4 | 13; 8; 3; 2 |
+| Pings and surveys | 9 | 88; 110; 61; 27; 13; 17; 16 | 14; 20; 11; 8; 6 | 14; 11; 9; 7 |
+| Calls | 9 | 13; 23; 21; 18; 20; 14; 17 | 11; 14; 11; 10; 9 | 12; 10; 9; 9 |
+| A hop's mean lateness, in ms | 0.0 | 3; 159; 452; 222; 12; 0.1; 0.0 | 15; 7; 0.1; 0.0; 0.0 | 25; 0.6; 0.0; 0.0 |
+| Cores that were idle or polled for nothing | 8 | 8; 2; 2; 2; 4; 10; 10 | 4; 3; 6; 8; 8 | 2; 2; 6; 7 |
+
+Each upset has two parts.
+
+- **First the relays' cores are full, and of control cells.** They carry 400,000 to 460,000 packets a second, of which a calm day takes 315,000. In its first 20 s the cold start spent 228 packets on each client, half of them control cells, and proved nothing.
+  Key agreement was about a tenth of the time of clients, relays and endpoints in its seconds 8 to 13.
+- **Then the machine has room, and clients wait.** From the cold start's 25th second, ten cores had nothing to do and 70% of offers were refused as `PlannersBusy`. From 10 s after the exodus, hops were on time, and 18% of offers were still refused as `Busy`.
+  That tail is a quarter of what the exodus cost. After the burst the rate fell again, to 15,000.
+
+So the last clients were last because they waited for a turn or for the limit, and none for a disk or a slow machine.
+
+### The lab's own part
+
+A cold start of half the size ran on 16 cores. Then it ran again with the clients on ten further cores, in nine threads and not four, and the Earth's workers on six more. The relays and all other nodes stayed on the first 16.
+
+| | On 16 cores | With cores of their own |
+|---|---|---|
+| Seconds until the first hundred offers a second were in time | 31 | 9 |
+| In time in the 37th second, of about 12,000 on a calm day | 1,500 | 11,000 |
+| Seconds with hops over 100 ms late | 25 | 10 |
+| Refused, in % of offers | 99 | 68 |
+
+So the lab's shortage of cores makes the dead time three times as long. But with twice the cores, half the rate still took 20 s, against an aim of 5, and a quarter of all offers were refused as `PlannersBusy`.
