@@ -202,10 +202,10 @@ impl Gate {
         if !(has_room && source.take(now) && self.creates.take(now)) {
             return Err(Cause::Busy);
         }
-        let (secret, mut payload) = (self.keys.secret(create.by_identity), payload(create.depth));
+        let (own, mut payload) = (self.keys.pair(create.by_identity), payload(create.depth));
         let (prologue, message) = (&create.cell[..STOP], &create.cell[CHECK.end..length(create.depth)]);
         let (reply, layer) =
-            noise::respond(&mut self.rng, secret, prologue, message, &mut payload).ok_or(Cause::StaleKey)?;
+            noise::respond(&mut self.rng, own, prologue, message, &mut payload).ok_or(Cause::StaleKey)?;
         Ok(Opened { payload, reply, layer })
     }
 

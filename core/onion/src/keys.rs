@@ -1,10 +1,12 @@
 //! A relay's or endpoint's keys.
 
+use std::sync::Arc;
+
 use alibi_base::{Hash, Identity, PublicKey};
 use rand::{CryptoRng, Rng};
 
-use crate::channel::{Secret, Seed};
-use crate::noise;
+use crate::channel::Seed;
+use crate::noise::KeyPair;
 
 /// A value that only one circuit to one endpoint has. A hello that signs it is of no use on any other.
 pub type Binding = Hash;
@@ -18,24 +20,22 @@ pub(crate) fn binding(endpoint: &PublicKey, nonce: &Seed) -> Binding {
 #[derive(Clone)]
 pub struct NodeKeys {
     pub(crate) identity: PublicKey,
-    identity_secret: Secret,
-    circuit_secret: Secret,
-    circuit_key: [u8; 32],
+    identity_pair: Arc<KeyPair>,
+    circuit_pair: Arc<KeyPair>,
 }
 
 impl NodeKeys {
     /// Makes this start's circuit key, which lives in memory only.
     pub fn new(identity: &Identity, rng: &mut impl CryptoRng) -> Self {
-        let circuit_secret = rng.random();
-        let circuit_key = noise::public_key(&circuit_secret);
-        Self { identity: identity.public(), identity_secret: identity.x25519(), circuit_secret, circuit_key }
+        let [identity_pair, circuit_pair] = [identity.x25519(), rng.random()].map(KeyPair::new);
+        Self { identity: identity.public(), identity_pair, circuit_pair }
     }
 
     pub fn circuit_key(&self) -> [u8; 32] {
-        self.circuit_key
+        self.circuit_pair.public
     }
 
-    pub(crate) fn secret(&self, by_identity: bool) -> &Secret {
-        if by_identity { &self.identity_secret } else { &self.circuit_secret }
+    pub(crate) fn pair(&self, by_identity: bool) -> &Arc<KeyPair> {
+        if by_identity { &self.identity_pair } else { &self.circuit_pair }
     }
 }

@@ -3,6 +3,9 @@
 //! The first message is readable by whoever holds the hop's static key. The layer's key also mixes in both
 //! ephemeral keys, so cells have forward secrecy.
 
+use std::sync::Arc;
+
+use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::{agreement, digest};
 use rand::prelude::*;
 use ring::aead::{Aad, LessSafeKey, Nonce};
@@ -31,7 +34,7 @@ impl Initiator {
         payload: &[u8],
         message: &mut [u8],
     ) -> Option<Self> {
-        let mut state = builder(rng, prologue)?.remote_public_key(hop).ok()?.build_initiator().ok()?;
+        let mut state = builder(rng, None, prologue)?.remote_public_key(hop).ok()?.build_initiator().ok()?;
         state.write_message(payload, message).ok()?;
         Some(Self(Box::new(state)))
     }
@@ -45,29 +48,37 @@ impl Initiator {
 /// The hop's side: reads a first message into `payload`, and returns the reply and the layer.
 pub fn respond(
     rng: &mut StdRng,
-    secret: &Secret,
+    own: &Arc<KeyPair>,
     prologue: &[u8],
     message: &[u8],
     payload: &mut [u8],
 ) -> Option<(Reply, Channel)> {
-    let mut state = builder(rng, prologue)?.local_private_key(secret).ok()?.build_responder().ok()?;
+    let mut state = builder(rng, Some(own), prologue)?.local_private_key(&own.secret).ok()?.build_responder().ok()?;
     state.read_message(message, payload).ok()?;
     let mut reply = [0; OVERHEAD_BYTES];
     state.write_message(&[], &mut reply).ok()?;
     Some((reply, layer(&mut state, Direction::Backward)))
 }
 
-pub fn public_key(secret: &Secret) -> [u8; 32] {
-    let mut pair = X25519::default();
-    pair.set(secret);
-    pair.public
+/// An X25519 key. Making one costs about a third of an agreement, so a node makes each of its own only once.
+pub struct KeyPair {
+    pub secret: Secret,
+    pub public: [u8; 32],
+    key: agreement::PrivateKey,
 }
 
-/// The secret that a key shares with another's public half. `None` if that is not a usable point.
-pub fn agree(secret: &Secret, other: &[u8; 32]) -> Option<Secret> {
-    let (mut pair, mut shared) = (X25519::default(), Secret::default());
-    pair.set(secret);
-    pair.dh(other, &mut shared).ok().map(|()| shared)
+impl KeyPair {
+    pub fn new(secret: Secret) -> Arc<Self> {
+        let key = agreement::PrivateKey::from_private_key(&agreement::X25519, &secret).expect("any 32 bytes are a key");
+        let public = key.compute_public_key().expect("every key has a public half");
+        Arc::new(Self { secret, public: public.as_ref().try_into().expect("an X25519 key"), key })
+    }
+
+    /// The secret that it shares with another's public half. `None` if that is not a usable point.
+    pub fn agree(&self, other: &[u8; 32]) -> Option<Secret> {
+        let other = agreement::UnparsedPublicKey::new(&agreement::X25519, other);
+        agreement::agree(&self.key, other, (), |shared| shared.try_into().map_err(drop)).ok()
+    }
 }
 
 /// A channel keeps its directions apart by nonce, so one of the two transport keys serves.
@@ -75,20 +86,24 @@ fn layer(state: &mut HandshakeState, sends: Direction) -> Channel {
     Channel::new(&state.dangerously_get_raw_split().0, sends)
 }
 
-fn builder<'a>(rng: &mut StdRng, prologue: &'a [u8]) -> Option<Builder<'a>> {
-    Builder::with_resolver(PATTERN.parse().ok()?, Box::new(Primitives(rng.random()))).prologue(prologue).ok()
+fn builder<'a>(rng: &mut StdRng, own: Option<&Arc<KeyPair>>, prologue: &'a [u8]) -> Option<Builder<'a>> {
+    let primitives = Primitives { seed: rng.random(), own: own.cloned() };
+    Builder::with_resolver(PATTERN.parse().ok()?, Box::new(primitives)).prologue(prologue).ok()
 }
 
-/// Holds the seed of one handshake's ephemeral key.
-struct Primitives(Secret);
+struct Primitives {
+    /// That of one handshake's ephemeral key.
+    seed: Secret,
+    own: Option<Arc<KeyPair>>,
+}
 
 impl snow::resolvers::CryptoResolver for Primitives {
     fn resolve_rng(&self) -> Option<Box<dyn Random>> {
-        Some(Box::new(Seeded(StdRng::from_seed(self.0))))
+        Some(Box::new(Seeded(StdRng::from_seed(self.seed))))
     }
 
     fn resolve_dh(&self, _: &DHChoice) -> Option<Box<dyn Dh>> {
-        Some(Box::new(X25519::default()))
+        Some(Box::new(X25519 { pair: None, own: self.own.clone() }))
     }
 
     fn resolve_hash(&self, _: &HashChoice) -> Option<Box<dyn Hash>> {
@@ -109,11 +124,16 @@ impl Random for Seeded {
     }
 }
 
-#[derive(Default)]
 struct X25519 {
-    secret: Secret,
-    public: [u8; 32],
-    key: Option<agreement::PrivateKey>,
+    pair: Option<Arc<KeyPair>>,
+    /// A hop's static key, which `snow` can name only by its secret.
+    own: Option<Arc<KeyPair>>,
+}
+
+impl X25519 {
+    fn pair(&self) -> &KeyPair {
+        self.pair.as_ref().expect("Noise sets a key before it uses one")
+    }
 }
 
 impl Dh for X25519 {
@@ -122,39 +142,34 @@ impl Dh for X25519 {
     }
 
     fn pub_len(&self) -> usize {
-        self.public.len()
+        size_of::<[u8; 32]>()
     }
 
     fn priv_len(&self) -> usize {
-        self.secret.len()
+        size_of::<Secret>()
     }
 
     fn set(&mut self, secret: &[u8]) {
-        let key = agreement::PrivateKey::from_private_key(&agreement::X25519, secret).expect("any 32 bytes are a key");
-        self.secret.copy_from_slice(secret);
-        self.public.copy_from_slice(key.compute_public_key().expect("every key has a public half").as_ref());
-        self.key = Some(key);
+        self.pair = self.own.take().filter(|own| verify_slices_are_equal(&own.secret, secret).is_ok());
     }
 
     fn generate(&mut self, rng: &mut dyn Random) -> Result<(), Error> {
         let mut secret = Secret::default();
-        rng.try_fill_bytes(&mut secret).map(|()| self.set(&secret))
+        rng.try_fill_bytes(&mut secret).map(|()| self.pair = Some(KeyPair::new(secret)))
     }
 
     fn pubkey(&self) -> &[u8] {
-        &self.public
+        &self.pair().public
     }
 
     fn privkey(&self) -> &[u8] {
-        &self.secret
+        &self.pair().secret
     }
 
     fn dh(&self, peer: &[u8], out: &mut [u8]) -> Result<(), Error> {
-        let peer = agreement::UnparsedPublicKey::new(&agreement::X25519, &peer[..self.pub_len()]);
-        agreement::agree(self.key.as_ref().ok_or(Error::Dh)?, peer, Error::Dh, |shared| {
-            out[..shared.len()].copy_from_slice(shared);
-            Ok(())
-        })
+        let shared = peer.first_chunk().and_then(|peer| self.pair().agree(peer)).ok_or(Error::Dh)?;
+        out[..shared.len()].copy_from_slice(&shared);
+        Ok(())
     }
 }
 
@@ -231,7 +246,7 @@ mod tests {
         let mut theirs = theirs.local_private_key(&secret).unwrap().build_responder().unwrap();
         let (mut message, mut payload, mut reply) = ([0; OVERHEAD_BYTES + 5], [0; 5], [0; OVERHEAD_BYTES]);
         let rng = &mut StdRng::seed_from_u64(1);
-        let mut ours = Initiator::start(rng, &public_key(&secret), b"id", b"hello", &mut message).unwrap();
+        let mut ours = Initiator::start(rng, &KeyPair::new(secret).public, b"id", b"hello", &mut message).unwrap();
         theirs.read_message(&message, &mut payload).unwrap();
         assert_eq!(&payload, b"hello");
         theirs.write_message(&[], &mut reply).unwrap();
@@ -239,5 +254,25 @@ mod tests {
         let mut span = [0; 30];
         ours.finish(&reply).unwrap().seal(&[], &mut span).unwrap();
         assert!(layer(&mut theirs, Direction::Backward).open(&[], &mut span).is_some());
+    }
+
+    #[test]
+    fn a_hop_answers_snows_own_primitives_with_a_new_ephemeral_key_each_time() {
+        let (own, rng) = (KeyPair::new([3; 32]), &mut StdRng::seed_from_u64(1));
+        let ephemerals = [(); 2].map(|()| {
+            let theirs = Builder::new(PATTERN.parse().unwrap()).prologue(b"id").unwrap();
+            let mut theirs = theirs.remote_public_key(&own.public).unwrap().build_initiator().unwrap();
+            let (mut message, mut payload, mut span) = ([0; OVERHEAD_BYTES + 5], [0; 5], [0; 30]);
+            theirs.write_message(b"hello", &mut message).unwrap();
+            assert!(respond(rng, &KeyPair::new([4; 32]), b"id", &message, &mut payload).is_none());
+            let (reply, mut ours) = respond(rng, &own, b"id", &message, &mut payload).unwrap();
+            assert_eq!(&payload, b"hello");
+            theirs.read_message(&reply, &mut []).unwrap();
+            ours.seal(&[], &mut span).unwrap();
+            assert!(layer(&mut theirs, Direction::Forward).open(&[], &mut span).is_some());
+            *reply.first_chunk::<32>().unwrap()
+        });
+        assert!(ephemerals[0] != ephemerals[1] && !ephemerals.contains(&own.public));
+        assert_eq!(own.agree(&[0; 32]), None);
     }
 }

@@ -11,8 +11,8 @@ use alibi_base::{Hash, PublicKey, codec};
 use aws_lc_rs::{constant_time, hmac};
 use serde::{Deserialize, Serialize};
 
+use crate::NodeKeys;
 use crate::packet::{CELL_BYTES, Cell, HEADER_BYTES, Kind, LinkId, parse_header, write_header};
-use crate::{NodeKeys, noise};
 
 /// The length of a challenge, and of an answer.
 pub const SURVEY_BYTES: usize = 64;
@@ -53,7 +53,7 @@ pub struct Pass([u8; 16]);
 
 impl Pass {
     pub fn of(keys: &NodeKeys) -> Self {
-        Self(*Hash::of("alibi survey pass 1", keys.secret(false)).0.first_chunk().expect("a hash is longer"))
+        Self(*Hash::of("alibi survey pass 1", &keys.pair(false).secret).0.first_chunk().expect("a hash is longer"))
     }
 }
 
@@ -62,7 +62,7 @@ impl Bond {
 
     /// `None` if the other is no usable key.
     pub fn new(keys: &NodeKeys, other: [u8; 32]) -> Option<Self> {
-        let key = hmac::Key::new(hmac::HMAC_SHA256, &noise::agree(keys.secret(false), &other)?);
+        let key = hmac::Key::new(hmac::HMAC_SHA256, &keys.pair(false).agree(&other)?);
         Some(Self { key, own: keys.circuit_key(), other })
     }
 

@@ -27,7 +27,7 @@ pub use self::pulse::Pulse;
 pub use self::vigil::Vigil;
 use crate::channel::Channel;
 use crate::packet::{HEADER_BYTES, Kind, write_header};
-use crate::{CELL_BYTES, Direction, LinkId, NodeKeys, noise};
+use crate::{CELL_BYTES, Direction, LinkId, NodeKeys};
 
 const BEAT: Duration = Duration::from_millis(20);
 const IDS_IN_A_WARNING: usize = (CELL_BYTES - 1) / size_of::<LinkId>();
@@ -56,7 +56,7 @@ fn beat_id(sender: &Run) -> LinkId {
 
 /// Our side of the beats to or from another run. Beats go forward. `None` if its key is no key.
 fn channel(keys: &NodeKeys, other: &Run, sends: Direction) -> Option<Channel> {
-    let (shared, own) = (noise::agree(keys.secret(false), other)?, keys.circuit_key());
+    let (shared, own) = (keys.pair(false).agree(other)?, keys.circuit_key());
     let ends = if sends == Direction::Forward { (own, *other) } else { (*other, own) };
     Some(Channel::new(&Hash::of("alibi beat 1", &(shared, ends)).0, sends))
 }
