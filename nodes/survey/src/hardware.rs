@@ -3,10 +3,12 @@
 //! The image carries this file along, and with it the serial numbers of the disks and network cards that it has run with.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use alibi_base::{Home, checksummed, files};
+use alibi_net::machine;
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::note::FORMAT;
@@ -26,7 +28,7 @@ struct Known {
 
 /// What to add to the description of this machine. It is empty on the one that the home first ran on.
 pub(crate) fn mark(home: &Home, sys: &Path) -> io::Result<String> {
-    let (path, present) = (home.data().join(NAME), ids(sys));
+    let (path, present) = (home.data().join(NAME), ids(sys)?);
     let stranger = || Known { mark: rand::random::<u128>().to_string(), ..Known::default() };
     let stored: Option<Known> = checksummed::read(FORMAT, &path).map_err(|why| {
         io::Error::other(format!("{why}; check that this is the machine that was stated steady before you delete it"))
@@ -48,17 +50,43 @@ pub(crate) fn mark(home: &Home, sys: &Path) -> io::Result<String> {
     Ok(known.mark)
 }
 
-/// Only what every user may read, and only of real devices. A file that a device lacks is no error.
-fn ids(sys: &Path) -> [BTreeSet<String>; 2] {
-    let read = |path: &Path| Some(fs::read_to_string(path).ok()?.trim().to_owned()).filter(|it| !it.is_empty());
-    let devices = |class| {
-        let all = fs::read_dir(sys.join(class)).into_iter().flatten().flatten().map(|entry| entry.path());
-        all.filter(|device| device.join("device").exists())
-    };
-    let disks = devices("block").flat_map(|disk| DISK_IDS.map(|file| read(&disk.join(file)))).flatten();
-    let cards =
-        devices("class/net").filter(|card| read(&card.join("addr_assign_type")).is_some_and(|it| it == PERMANENT));
-    [disks.collect(), cards.filter_map(|card| read(&card.join("address"))).collect()]
+/// Only what every user may read, and only of real devices.
+fn ids(sys: &Path) -> io::Result<[BTreeSet<String>; 2]> {
+    let (mut disks, mut cards) = (BTreeSet::new(), BTreeSet::new());
+    for disk in devices(&sys.join("block"))? {
+        for file in DISK_IDS {
+            disks.extend(attribute(&disk.join(file))?);
+        }
+    }
+    for card in devices(&sys.join("class/net"))? {
+        if attribute(&card.join("addr_assign_type"))?.is_some_and(|it| it == PERMANENT) {
+            cards.extend(attribute(&card.join("address"))?);
+        }
+    }
+    Ok([disks, cards])
+}
+
+fn devices(class: &Path) -> io::Result<Vec<PathBuf>> {
+    let listed = fs::read_dir(class).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    let (all, mut real): (Option<Vec<PathBuf>>, _) = (machine::if_there(class, listed)?, Vec::new());
+    for device in all.into_iter().flatten() {
+        let hardware = device.join("device");
+        real.extend(if_it_has(&hardware, fs::metadata(&hardware))?.map(|_| device));
+    }
+    Ok(real)
+}
+
+fn attribute(path: &Path) -> io::Result<Option<String>> {
+    let text = if_it_has(path, fs::read(path))?.map(|bytes| String::from_utf8_lossy(&bytes).trim().to_owned());
+    Ok(text.filter(|it| !it.is_empty()))
+}
+
+fn if_it_has<T>(path: &Path, read: io::Result<T>) -> io::Result<Option<T>> {
+    match read.as_ref().err().and_then(Errno::from_io_error) {
+        // So the kernel says that a disk has no id, that a device has just been removed, or that an entry is no device.
+        Some(Errno::NXIO | Errno::INVAL | Errno::NODEV | Errno::NOTDIR) => Ok(None),
+        _ => machine::if_there(path, read),
+    }
 }
 
 #[cfg(test)]
@@ -92,6 +120,24 @@ mod tests {
         assert!(!is_same(&[(&["a"], &["x"]), (&["a"], &[]), (&["a"], &["y"])]));
         assert!(is_same(&[(&["a", "b"], &["x"]), (&["b", "c"], &[]), (&["c", "d"], &["x", "y"])]));
         assert!(is_same(&[(&["a"], &["random-1"]), (&["a"], &["random-2"])]));
+    }
+
+    #[test]
+    fn an_id_that_cannot_be_read_is_not_one_that_the_machine_lacks() {
+        for unreadable in ["block", "block/a/device", "block/a/serial", "class/net/x/addr_assign_type"] {
+            let sys = tempfile::tempdir().unwrap();
+            for device in ["block/a/device", "class/net/x/device"] {
+                fs::create_dir_all(sys.path().join(device)).unwrap();
+            }
+            fs::write(sys.path().join("class/net/bonding_masters"), "").unwrap();
+            assert_eq!(ids(sys.path()).unwrap(), [BTreeSet::new(), BTreeSet::new()]);
+            let path = sys.path().join(unreadable);
+            if path.exists() {
+                fs::remove_dir_all(&path).unwrap();
+            }
+            std::os::unix::fs::symlink(&path, &path).unwrap();
+            assert!(ids(sys.path()).unwrap_err().to_string().contains(unreadable));
+        }
     }
 
     #[test]

@@ -11,7 +11,7 @@ use alibi_net::{clock, machine};
 pub const MACHINE_VARIABLE: &str = "ALIBI_MACHINE";
 
 pub(crate) fn boot(home: &Home) -> io::Result<Boot> {
-    let host = machine::description(&clock::boot_id()?);
+    let host = machine::description(&clock::boot_id()?)?;
     let host = host + &crate::hardware::mark(home, "/sys".as_ref())? + &env::var(MACHINE_VARIABLE).unwrap_or_default();
     Ok(Boot::new(&clocks::boot_id()?, clock::asleep_since_boot()).on(&host))
 }

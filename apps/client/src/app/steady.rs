@@ -20,7 +20,7 @@ fn path(home: &Home) -> PathBuf {
 }
 
 fn this_machine(salt: Hash) -> std::io::Result<Hash> {
-    Ok(Hash::of("alibi steady machine 1", &(salt, machine::description(&clock::boot_id()?))))
+    Ok(Hash::of("alibi steady machine 1", &(salt, machine::description(&clock::boot_id()?)?)))
 }
 
 pub fn name_this_machine(home: &Home) -> anyhow::Result<()> {
