@@ -19,6 +19,7 @@ struct State {
     confirmed: AtomicBool,
     asleep_ns: AtomicU64,
     doubt: Mutex<Option<Standing>>,
+    starting: AtomicBool,
     listed: AtomicBool,
     steady: AtomicBool,
     /// On the raw clock: until when it is known not to have stood still.
@@ -27,8 +28,18 @@ struct State {
 }
 
 impl Confirmation {
+    /// Until the next [`Self::set`] the anchor does not register, so a run whose survey cannot start displaces no other.
+    pub fn set_starting(&self) {
+        self.0.starting.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_starting(&self) -> bool {
+        self.0.starting.load(Ordering::Relaxed)
+    }
+
     /// With no doubt, it holds until the machine sleeps after `since`.
     pub fn set(&self, since: Stamp, doubt: Option<Standing>) {
+        self.0.starting.store(false, Ordering::Relaxed);
         self.0.asleep_ns.store(since.asleep_ns, Ordering::Relaxed);
         self.0.confirmed.store(doubt.is_none(), Ordering::Release);
         *self.0.doubt.lock().expect("nothing panics with this lock") = doubt;

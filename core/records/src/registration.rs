@@ -381,7 +381,7 @@ impl Registrar {
         let content = self.confirmation.as_ref().is_some_and(Confirmation::is_listed)
             && self.standing.is_some_and(Standing::is_listed)
             && self.settled.is_some_and(|settled| now < settled + ANCHOR_REFRESH);
-        if content {
+        if content || self.confirmation.as_ref().is_some_and(Confirmation::is_starting) {
             self.due = now + HOLD_POLL;
             return Vec::new();
         }
@@ -515,6 +515,16 @@ mod tests {
         registrar.hold().confirmation.set_listed(true);
         assert!(next_after(&mut registrar, Standing::Unchecked) <= 3);
         assert_eq!(next_after(&mut registrar, Standing::Landmark), 15);
+    }
+
+    #[test]
+    fn an_anchor_registers_only_once_its_survey_has_started() {
+        let mut registrar = registrar();
+        let confirmation = registrar.hold().confirmation;
+        confirmation.set_starting();
+        assert!((0..100).all(|_| registrar.poll(registrar.deadline()).is_empty()));
+        confirmation.set(Stamp::default(), Some(Standing::Unchecked));
+        assert!(!registrar.poll(registrar.deadline()).is_empty());
     }
 
     #[test]

@@ -112,6 +112,7 @@ impl<H: Hook> Node<H> {
     fn start_survey(&mut self) -> anyhow::Result<()> {
         let survey = self.survey.take().context("a relay with a hook cannot be a landmark")?;
         let (home, hold, signpost) = (self.home.clone(), self.carrier.registrar.hold(), self.signpost.clone());
+        hold.confirmation.set_starting();
         let keys = self.carrier.keys.clone();
         let survey = move || {
             if let Err(error) = survey(&home, hold, keys, signpost) {

@@ -65,6 +65,7 @@ pub fn run(home: &Home, hold: Hold, keys: NodeKeys, signpost: Signpost) -> anyho
 /// The node carries nothing until the directory has given it a disc. If the survey fails, the process ends, so
 /// that whatever supervises it starts it again.
 pub fn start(home: &Home, node: Node, directory: Follower, hold: Hold, keys: NodeKeys) -> io::Result<()> {
+    hold.confirmation.set_starting();
     let (home, key) = (home.clone(), node.peer().key);
     let (brief, briefings) = mpsc::channel();
     let driver = Driver {
