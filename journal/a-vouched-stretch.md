@@ -76,6 +76,8 @@ An anchor that reaches only a minority of the replicas stops after 30 s, and goe
 
 ## What is left
 
+[The processor's counter](the-counter-under-the-clock.md) has since closed the first two of these on most machines.
+
 **A woken anchor works until its next round.** That was up to 15 s, and without end if it heard no replica. It is now a second and the round, or 30 s if most replicas are silent.
 It matters only if the directory never dropped the anchor: once dropped, it registers again only after a round. No round can close it, since the sleep can fall just after the answer, and leaves no trace on the machine.
 Asking the directory before every cell would, and [costs what a lease of no length does](what-no-node-can-mend.md). Watching the links was passed over: a hibernated guest behind a moved router sees no change.
@@ -84,4 +86,4 @@ No real machine was hibernated.
 **Clocks that all stand still together** look like clocks that run. That covers a trial on one machine, most replicas sleeping along while the rest reboot or are silent,
 and all anchors sleeping while most replicas reboot, if their processes start within 5 s of the waking or after it.
 
-**A suspend of the directory, or its reboot while an anchor is down, ends sound surveys.** The survivors see what fellow sleepers would. Each has a `known_issue_` test.
+**An [uncounted](bugs/directory-suspend-ends-surveys.md) sleep of the directory, or its reboot while an anchor is down, ends sound surveys.** The survivors see what fellow sleepers would. Each has a `known_issue_` test.

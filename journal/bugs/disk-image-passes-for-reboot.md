@@ -15,6 +15,8 @@ it describes itself as another machine from then on, and the operator must state
 | A TPM | Not every machine has one, and a hypervisor copies its own with the guest. |
 | Hashing the numbers into the description | Every anchor would become another machine at the upgrade, and again with each new disk. |
 | The operator's word at each boot | Every reboot would need a person. |
+| The same, only where a hypervisor shows | It is the one way to close the rest. But every reboot of a virtual anchor would then stop its payload until a person came, also in a rolling reboot. |
+| The processor's model, or [its counter](../the-counter-under-the-clock.md) | A copy on a like host has the same model, and a reboot starts the counter anew too. |
 
 **Test.** `an_image_shows_on_other_disks_or_cards_and_a_repair_or_a_late_card_does_not`, on made-up device files. No real machine was imaged.
 

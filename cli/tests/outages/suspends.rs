@@ -9,6 +9,7 @@ use std::time::Duration;
 use alibi_base::Home;
 use alibi_net::seam::{Frame, Kind};
 use alibi_onion::survey::{Answer, Challenge};
+use rustix::process::Signal;
 
 use crate::common::{DIRECTORY_PORTS, Network, Ran, eventually};
 use crate::switch::{Switch, start, start_with};
@@ -51,6 +52,53 @@ fn start_again(network: &mut Network, anchor: &str) {
     std::fs::remove_file(network.path(&format!("{anchor}.log"))).unwrap();
     network.start_node(anchor);
     network.await_log(anchor, "place is confirmed");
+}
+
+/// From their next start, the replicas and the landmark run with `slept.c`, on the files `KIND.slept` and `KIND.counted`.
+fn let_sleep(network: &mut Network) {
+    let (library, source) = (network.path("slept.so"), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/outages/slept.c"));
+    assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success());
+    let others = std::mem::replace(&mut network.environment, Box::new(|_| Vec::new()));
+    network.environment = Box::new(move |arguments| {
+        let kind = ["directory", "relay"].into_iter().find(|kind| arguments.first() == Some(kind));
+        let own = kind.into_iter().flat_map(|kind| {
+            let file = |ending| library.with_file_name(kind).with_extension(ending);
+            [("LD_PRELOAD", library.clone()), ("SLEPT", file("slept")), ("COUNTED", file("counted"))]
+        });
+        others(arguments).into_iter().chain(own.map(|(name, path)| (name, path.display().to_string()))).collect()
+    });
+}
+
+#[test]
+fn a_suspend_of_the_directory_ends_no_survey_and_an_anchors_counter_shows_a_sleep_that_every_replica_shared() {
+    const SLEEP_S: usize = 9;
+    let (mut network, _) = start();
+    let replicas = DIRECTORY_PORTS.map(|port| format!("directory-{port}"));
+    let signal_replicas = |network: &Network, signal| replicas.iter().for_each(|name| network.signal(name, signal));
+    let sleep = |network: &Network, totals: [(&str, usize); 2]| {
+        signal_replicas(network, Signal::STOP);
+        std::thread::sleep(Duration::from_secs(SLEEP_S as u64));
+        totals.into_iter().for_each(|(file, seconds)| std::fs::write(network.path(file), vec![0; seconds]).unwrap());
+    };
+    let_sleep(&mut network);
+    start_every_replica_anew(&mut network, Network::start_node);
+    network.await_proved(0);
+    sleep(&network, [("directory.slept", SLEEP_S), ("directory.counted", SLEEP_S)]);
+    signal_replicas(&network, Signal::CONT);
+    network.kill("relay-7300");
+    start_again(&mut network, "relay-7300");
+    network.await_proved(0);
+
+    if alibi_net::counter::watch().unwrap().is_none() {
+        return;
+    }
+    // The landmark stops before any replica has woken, and loses its survey although they all vouch for it.
+    network.signal("relay-7300", Signal::STOP);
+    sleep(&network, [("directory.slept", 2 * SLEEP_S), ("relay.slept", SLEEP_S)]);
+    network.signal("relay-7300", Signal::CONT);
+    network.await_log("relay-7300", "was suspended");
+    signal_replicas(&network, Signal::CONT);
+    network.await_log("relay-7300", "clocks stood still");
 }
 
 #[test]

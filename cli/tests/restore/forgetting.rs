@@ -258,7 +258,11 @@ fn a_revocation_that_old_disks_lack_is_noticed_though_every_anchor_has_restarted
                 sacked.call(replica, &GetSnapshot(1), wait).await.map(|it| it.map(drop)),
                 sacked.call(replica, &GetDeltas(1), wait).await.map(|it| it.map(drop)),
                 sacked
-                    .call(replica, &Follow { after: 0, wait: false, bookmark: Default::default() }, wait)
+                    .call(
+                        replica,
+                        &Follow { after: 0, wait: false, bookmark: Default::default(), mark: Default::default() },
+                        wait,
+                    )
                     .await
                     .map(|it| it.map(drop)),
                 sacked.call(replica, &GetLogShards, wait).await.map(|it| it.map(drop)),

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use alibi_base::Stamp;
 use parking_lot::{Mutex, RwLock};
 
+use crate::counter;
 use crate::system::{self, boot_and_lead_ns};
 
 /// Whether a proof may rest on these clocks. It may only where they have been tested on real machines that sleep.
@@ -15,10 +16,12 @@ pub const MAY_TIME_PROOFS: bool = cfg!(target_os = "linux");
 pub fn now() -> Stamp {
     let (true_ns, (boot_ns, lead_ns)) = (true_ns(), boot_and_lead_ns());
     let (slewed_ns, stopped_ns) = skew().map_or((0, 0), |skew| (skew.slewed_ns(true_ns), skew.stopped_ns(true_ns)));
+    // Nobody knows the length of such a sleep.
+    let missed_ns = if counter::shows_a_sleep(true_ns) { 1_000_000_000 } else { 0 };
     Stamp {
         raw_ns: true_ns - stopped_ns,
         boot_ns: (boot_ns - stopped_ns).saturating_add_signed(slewed_ns),
-        asleep_ns: SUSPENDS.asleep_ns(lead_ns, || boot_and_lead_ns().1),
+        asleep_ns: SUSPENDS.asleep_ns(lead_ns, || boot_and_lead_ns().1) + missed_ns,
     }
 }
 

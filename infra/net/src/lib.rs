@@ -6,6 +6,7 @@
 //! What only nodes need is built only for Linux. What a client needs of other systems is in `system/`.
 
 pub mod clock;
+pub mod counter;
 pub mod machine;
 pub mod memory;
 pub mod quic;

@@ -15,6 +15,7 @@ use alibi_replica::Unavailable;
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 
+use crate::clocks::Mark;
 use crate::listing::Application;
 use crate::marks::{Accounts, NOTES_A_CALL, Note, Warrant};
 use crate::retention::{self, Entry};
@@ -42,6 +43,7 @@ pub struct Follow {
     pub wait: bool,
     /// From the last reply. The directory closes if it has lost that of an endpoint or a log replica.
     pub bookmark: Bookmark,
+    pub mark: Mark,
 }
 call!(
     Follow,

@@ -2,12 +2,15 @@
 //!
 //! None of this is replicated, and a replica forgets the logbooks when it stops. That can end a survey, but never keep one.
 
+mod released;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 use std::{env, io};
 
 use alibi_base::{Hash, PublicKey};
 use alibi_net::clock;
+use alibi_net::counter::Count;
 use alibi_records::registration::Uptime;
 use alibi_rpc::{Call, Node};
 use parking_lot::Mutex;
@@ -15,6 +18,8 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
+use self::released::LastCalls;
+pub use self::released::{Mark, UNREAD_FOR_MS};
 use crate::surveys::Boot;
 
 /// A test sets this to have a process pass for a later boot. It is added to the truth, so it can hide nothing.
@@ -56,6 +61,8 @@ pub struct Logbook {
     pub is_one_machine: bool,
     /// The last reading of each clock that was found to have jumped ahead.
     pub jumps: Vec<Reading>,
+    /// Of its machine's own counter, within the stretch.
+    pub count: Option<Count>,
 }
 
 /// From an anchor.
@@ -79,6 +86,7 @@ pub struct Told {
     ms: u64,
     uptime: Uptime,
     logbooks: BTreeMap<PublicKey, Logbook>,
+    released_call_ms: Option<u64>,
 }
 
 /// What the replicas have answered to one [`ReadClock`].
@@ -90,22 +98,31 @@ pub struct Round {
     pub readings: Vec<(Reading, Uptime)>,
     pub silent: usize,
     pub logbooks: Vec<(PublicKey, Logbook)>,
+    /// What a replica's clock read when it last heard from this anchor's process of release 0.9.
+    pub released_calls: Vec<(ClockId, u64)>,
 }
 
 /// The clock of one process of a replica.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Clock {
     id: ClockId,
     run: u64,
     started_ms: u64,
+    released_calls: LastCalls,
 }
 
 pub fn boot_id() -> io::Result<String> {
     Ok(clock::boot_id()? + &env::var(REBOOTS_VARIABLE).unwrap_or_default())
 }
 
-pub fn now_ms() -> u64 {
+/// An anchor's own clock.
+fn now_ms() -> u64 {
     clock::raw_ns() / 1_000_000
+}
+
+/// The clock that a replica tells. It runs on through each suspend that the kernel has counted.
+pub(crate) fn told_ms() -> u64 {
+    now_ms() + clock::asleep_since_boot().as_millis() as u64
 }
 
 impl ClockId {
@@ -117,21 +134,32 @@ impl ClockId {
 
 impl Clock {
     pub fn start() -> io::Result<Self> {
-        Ok(Self { id: ClockId::own()?, run: rand::random(), started_ms: now_ms() })
+        Ok(Self {
+            id: ClockId::own()?,
+            run: rand::random(),
+            started_ms: told_ms(),
+            released_calls: LastCalls::default(),
+        })
     }
 
-    pub fn uptime(self, now_ms: u64) -> Uptime {
+    pub fn uptime(&self, now_ms: u64) -> Uptime {
         Uptime { run: self.run, ms: now_ms.saturating_sub(self.started_ms) }
+    }
+
+    pub fn note_call(&self, follower: PublicKey, mark: Mark) {
+        let ms = told_ms();
+        self.released_calls.note(follower, mark, ms, self.uptime(ms).ms);
     }
 
     /// It needs no quorum, since a replica speaks only of itself.
     pub fn serve(self, node: &Node, is_anchor: impl Fn(&PublicKey) -> bool + Send + Sync + 'static) {
         let left = Mutex::new(BTreeMap::new());
         node.serve(is_anchor, move |anchor, ReadClock { logbook, wants_logbooks }| {
-            let (mut left, ms) = (left.lock(), now_ms());
+            let (mut left, ms) = (left.lock(), told_ms());
             left.extend(logbook.map(|logbook| (anchor, logbook)));
             let logbooks = if wants_logbooks { left.clone() } else { BTreeMap::new() };
-            std::future::ready(Told { clock: self.id, ms, uptime: self.uptime(ms), logbooks })
+            let released_call_ms = self.released_calls.of(&anchor);
+            std::future::ready(Told { clock: self.id, ms, uptime: self.uptime(ms), logbooks, released_call_ms })
         });
     }
 }
@@ -145,11 +173,13 @@ impl Round {
         }));
         let mut deadline = Instant::now() + TIMEOUT;
         while let Ok(Some(ended)) = timeout_at(deadline, calls.join_next()).await {
-            let Ok((asked_ms, Ok(Told { clock, ms, uptime, logbooks }), heard_ms)) = ended else { continue };
+            let Ok((asked_ms, Ok(told), heard_ms)) = ended else { continue };
+            let Told { clock, ms, uptime, logbooks, released_call_ms } = told;
             // A process that was stopped meanwhile cannot say when that clock was read.
             if u128::from(heard_ms.saturating_sub(asked_ms)) <= TIMEOUT.as_millis() {
                 round.readings.push((Reading { clock, ms, asked_ms, heard_ms }, uptime));
                 round.logbooks.extend(logbooks);
+                round.released_calls.extend(released_call_ms.map(|ms| (clock, ms)));
                 round.silent -= 1;
             }
             if round.has_majority() {

@@ -34,7 +34,7 @@ use crate::calls::{
     Compare, Confer, Conferred, Feed, Follow, GetDeltas, GetDisowned, GetReleasedMarks, GetSnapshot, KeepReleasedMark,
     Progress, Redeem, Remind, Report, SetFull, Show,
 };
-use crate::clocks::{ReadClock, Round};
+use crate::clocks::{Mark, ReadClock, Round};
 use crate::desk::GetMasthead;
 use crate::surveys::{Dispatch, Surveys};
 use crate::view::Event;
@@ -313,7 +313,7 @@ impl Following {
         };
         // The events of a directory that has gone back do not follow on from this view, whatever their positions.
         let after = if self.is_ahead.load(Ordering::Relaxed) { 0 } else { seen };
-        let call = Follow { after, wait, bookmark: *self.memory.bookmark.borrow() };
+        let call = Follow { after, wait, bookmark: *self.memory.bookmark.borrow(), mark: Mark::Present };
         let news = self.group().call_any(&call, TIMEOUT).await;
         match news {
             Ok((Feed::Whole(_), _)) => self.show_snapshot().await?,

@@ -111,8 +111,14 @@ pub fn run(home: &Home, limit: crate::Limit) -> anyhow::Result<()> {
         let group = Group::new(&node, &network.directory_peers());
         let releases = registry::Releases::default();
         let clock = Clock::start()?;
-        let reminder =
-            registry::start(own.registry, &signing_key, group.clone(), replica.clone(), releases.clone(), clock)?;
+        let reminder = registry::start(
+            own.registry,
+            &signing_key,
+            group.clone(),
+            replica.clone(),
+            releases.clone(),
+            clock.clone(),
+        )?;
         let (network, (reads, allowances)) = (Arc::new(network), Default::default());
         let server = Server {
             node: node.clone(),
@@ -124,6 +130,7 @@ pub fn run(home: &Home, limit: crate::Limit) -> anyhow::Result<()> {
             bureaus: bureaus.clone(),
             reminder,
             releases,
+            clock: clock.clone(),
             keys: NodeKeys::new(&identity, &mut rand::rng()),
             allowances,
             signer: Signer::of(home)?.into(),
@@ -195,6 +202,7 @@ struct Server {
     bureaus: Arc<Keeper>,
     reminder: Reminder,
     releases: registry::Releases,
+    clock: Clock,
     /// Anchors seal their dispatches for these.
     keys: NodeKeys,
     allowances: Arc<parking_lot::Mutex<Allowances>>,
@@ -457,7 +465,8 @@ impl Server {
     }
 
     async fn follow(self, caller: PublicKey, call: Follow) -> Result<(Feed, Progress), Unavailable> {
-        let Follow { after, wait, bookmark } = call;
+        let Follow { after, wait, bookmark, mark } = call;
+        self.clock.note_call(caller, mark);
         let arrived = Instant::now();
         if wait {
             let mut applied = self.replica.applied();

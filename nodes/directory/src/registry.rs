@@ -197,7 +197,7 @@ pub fn start(
                 }
                 let Some(request) = Request::decode(datagram.bytes) else { continue };
                 if let Some(answer) = request.map_or_else(Some, |request| registry.answer(&datagram, request)) {
-                    let uptime = own_clock.uptime(clocks::now_ms());
+                    let uptime = own_clock.uptime(clocks::told_ms());
                     outbox.push(datagram.peer, datagram.local, 0, &answer.encode_dated(clock::wall(), uptime));
                 }
             }

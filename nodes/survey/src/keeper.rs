@@ -6,13 +6,14 @@ use std::{fs, io};
 use alibi_base::{Home, PublicKey, Stamp, codec, files};
 use alibi_directory::Follower;
 use alibi_directory::surveys::{Boot, Conflict, Dispatch, Surveys};
-use alibi_net::clock;
+use alibi_net::{clock, counter};
 use alibi_onion::NodeKeys;
 use alibi_records::registration::{Hold, Standing};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 use crate::note::Note;
+use crate::timekeeping::Start;
 use crate::timer::Timer;
 use crate::watch::{Watch, ms};
 
@@ -56,10 +57,16 @@ impl Keeper {
         directory: Follower,
         runtime: Handle,
     ) -> io::Result<Self> {
+        let count = counter::watch()?;
         // The stamp comes first, so that any suspend which the boot lacks shows in it.
         let (started, boot) = (clock::now(), crate::host::boot(home)?);
-        let has_run = home.data().join(FIRST_BOOT).exists();
-        let watch = Watch::start((key, boot), (home, has_run), directory.clone(), runtime.clone())?;
+        let has_run = home.data().join(FIRST_BOOT).try_exists()?;
+        let watch = Watch::start(
+            (key, boot, Start { ms: ms(started), count }),
+            (home, has_run),
+            directory.clone(),
+            runtime.clone(),
+        )?;
         let is_first_boot = is_first_boot(home, boot)
             .inspect_err(|error| tracing::warn!(%error, "cannot tell whether this is this node's first boot"))
             .unwrap_or(false);

@@ -1,15 +1,16 @@
 //! Whether an anchor's clock has run without a stop since its survey. It has no I/O.
 //!
 //! Linux counts a suspend only if a hardware clock ran meanwhile. A machine that hibernates with a dead clock battery wakes
-//! with no trace of it, perhaps in another town. So an anchor declares a *stretch* of its boot, under a name that is drawn
+//! with no trace of it in its clocks, perhaps in another town. So an anchor declares a *stretch* of its boot, under a name that is drawn
 //! at random, and keeps that name only while other machines' clocks vouch for the whole stretch. Silence, a new clock and
-//! a lost file vouch for nothing, and no date is used.
+//! a lost file vouch for nothing, and no date is used. The machine's [counter](alibi_net::counter) can overrule them all.
 
 mod evidence;
 
 use alibi_base::PublicKey;
 use alibi_directory::clocks::{ClockId, Logbook, ReadClock, Reading, Round};
 use alibi_directory::surveys::{Boot, Dispatch};
+use alibi_net::counter::Count;
 use rand::Rng;
 
 use self::evidence::{Evidence, Verdict};
@@ -18,11 +19,13 @@ use self::evidence::{Evidence, Verdict};
 const PATIENCE: u8 = 20;
 /// Clocks that have ended stay for a while, since an anchor that was away may know no others.
 const MOST_TIES: usize = 32;
+const LONGEST_READING_MS: u64 = 2_000;
 
 pub(crate) struct Timekeeping {
     key: PublicKey,
     clock: ClockId,
     boot: Boot,
+    start: Start,
     logbook: Option<Logbook>,
     phase: Phase,
     /// No stop came before this reading of its clock. `None` while that is in doubt.
@@ -32,6 +35,13 @@ pub(crate) struct Timekeeping {
     is_outrun: bool,
     /// Whether its logbook was made up from what an earlier release left.
     is_inherited: bool,
+}
+
+/// The anchor's clock and its machine's counter when this process began.
+#[derive(Clone, Copy)]
+pub(crate) struct Start {
+    pub ms: u64,
+    pub count: Option<Count>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -61,17 +71,25 @@ pub enum Left {
 }
 
 impl Timekeeping {
-    pub fn new(key: PublicKey, clock: ClockId, boot: Boot, left: Left) -> Self {
+    pub fn new(key: PublicKey, clock: ClockId, boot: Boot, start: Start, left: Left) -> Self {
         let (logbook, is_inherited) = match left {
             Left::Nothing => (None, false),
             Left::Own(logbook) => (Some(logbook), false),
-            Left::Released(logbook) => (Some(logbook), true),
+            Left::Released(mut logbook) => {
+                // That release dated a question from its first try, however long the directory then took to come back.
+                // A later date can only make a clock accuse sooner.
+                for tie in &mut logbook.ties {
+                    tie.asked_ms = tie.asked_ms.max(tie.heard_ms.saturating_sub(LONGEST_READING_MS));
+                }
+                (Some(logbook), true)
+            }
         };
         let logbook = logbook.filter(|logbook| logbook.boot.is(boot));
         Self {
             key,
             clock,
             boot,
+            start,
             logbook,
             phase: Phase::Recalling,
             vouched_ms: None,
@@ -103,10 +121,18 @@ impl Timekeeping {
         }
         let others = Vec::from_iter(anchors.iter().copied().filter(|key| *key != self.key));
         let verdict = self.logbook.as_mut().map(|own| {
-            if self.is_inherited {
-                own.ties.extend(evidence::ties_by_uptime(own, round));
+            // The counter can only accuse, since a hypervisor stops it together with the clock.
+            if self.start.count.zip(own.count).is_some_and(|(now, earlier)| !now.is_in_step_with(earlier)) {
+                return Verdict::Over { is_accused: true };
             }
             let (others, is_inherited) = (&others, self.is_inherited);
+            if is_inherited {
+                own.ties.extend(evidence::ties_by_uptime(own, round));
+                let evidence = Evidence { own, round, others, has_asked_all, is_inherited };
+                for tie in evidence.ties_by_last_calls(self.start.ms) {
+                    replace(&mut own.ties, tie);
+                }
+            }
             if self.is_outrun {
                 for jump in (Evidence { own, round, others, has_asked_all, is_inherited }).jumps() {
                     replace(&mut own.jumps, jump);
@@ -134,6 +160,7 @@ impl Timekeeping {
                     let may_be_one = round.silent == 0 || own.is_one_machine && own.replicas == round.replicas();
                     (own.replicas, own.is_one_machine) = (round.replicas(), may_be_one && has_one_clock(round));
                 }
+                own.count = self.start.count;
                 // With ties of its own to most replicas, it needs the earlier release's weaker rule no longer.
                 self.is_inherited &= has_untied(own);
                 (self.phase, self.vouched_ms, self.doubts) = (Phase::Named, Some(round.asked_ms), 0);
@@ -196,9 +223,19 @@ impl Timekeeping {
         let name = self.boot.renamed(random.random());
         let (clock, boot, ties) = (self.clock, self.boot, readings.clone());
         let is_one_machine = round.silent == 0 && has_one_clock(round);
-        let (replicas, jumps) = (round.replicas(), Vec::new());
-        self.logbook =
-            Some(Logbook { clock, boot, name, is_first, ties, latest: readings, replicas, is_one_machine, jumps });
+        let (replicas, jumps, count) = (round.replicas(), Vec::new(), self.start.count);
+        self.logbook = Some(Logbook {
+            clock,
+            boot,
+            name,
+            is_first,
+            ties,
+            latest: readings,
+            replicas,
+            is_one_machine,
+            jumps,
+            count,
+        });
         (self.doubts, self.is_inherited) = (0, false);
         (self.phase, self.vouched_ms) =
             if self.phase == Phase::Named { (Phase::Ended, None) } else { (Phase::Named, Some(round.asked_ms)) };

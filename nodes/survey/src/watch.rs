@@ -14,10 +14,10 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 use crate::note::Note;
-use crate::timekeeping::{End, Left, Timekeeping};
+use crate::timekeeping::{End, Left, Start, Timekeeping};
 
 const NAME: &str = "clock-2";
-/// A woken anchor that the directory never dropped works on until its next round.
+/// A woken anchor whose counter shows nothing, and that the directory never dropped, works on until its next round.
 const ROUND_EVERY: Duration = Duration::from_secs(1);
 const LEAST_GAP: Duration = Duration::from_millis(30);
 const EAGER_GAP: Duration = Duration::from_millis(100);
@@ -43,7 +43,7 @@ pub(crate) fn ms(stamp: Stamp) -> u64 {
 
 impl Watch {
     pub fn start(
-        (key, boot): (PublicKey, Boot),
+        (key, boot, start): (PublicKey, Boot, Start),
         (home, has_run): (&Home, bool),
         directory: Follower,
         runtime: Handle,
@@ -58,7 +58,7 @@ impl Watch {
             tracing::error!("{why}; this node keeps its survey only if a directory replica has a copy of that file");
             Left::Nothing
         });
-        let timekeeping = Timekeeping::new(key, clock, boot, left);
+        let timekeeping = Timekeeping::new(key, clock, boot, start, left);
         Ok(Self { timekeeping, directory, runtime, round: None, asked: Stamp::default(), note, written: None })
     }
 

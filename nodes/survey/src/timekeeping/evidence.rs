@@ -15,6 +15,8 @@ const TOLERANCE_MS: i64 = 5_000;
 const MOST_DRIFT_MS: i64 = 55_000;
 /// Two raw clocks drift apart by less than one part in this many.
 const DRIFT_ONE_IN: i64 = 1_000;
+/// From an earlier release's last call, of which it makes about one a second, to the start of the process in its place.
+const HANDOVER_MS: i64 = 10_000;
 /// A tie that is this much older than another would add nothing but drift.
 const RECENT_MS: u64 = 3_600_000;
 
@@ -133,6 +135,19 @@ impl Evidence<'_> {
             let (start, now) = (Reading { ms: 0, ..tie }, Reading { ms: uptime.ms, ..now });
             Lead::of(now).less(Lead::of(start)).word(start, now) == Word::Accuses
         })
+    }
+
+    /// The readings that an earlier release's process would have taken if it had asked when it last called. They hold
+    /// only if this process began so soon after that call that no sleep fits between.
+    pub fn ties_by_last_calls(&self, started_ms: u64) -> Vec<Reading> {
+        let is_handed_over = |now: Reading| {
+            let call = |ms| Reading { ms, asked_ms: started_ms, heard_ms: started_ms, ..now };
+            let mut calls = self.round.released_calls.iter().filter(|(clock, _)| *clock == now.clock);
+            calls.any(|&(_, ms)| Lead::of(now).less(Lead::of(call(ms))).1 <= HANDOVER_MS)
+        };
+        let is_unread = |now: Reading| !self.own.ties.is_empty() && of(&self.own.ties, now.clock).is_none();
+        let agreeing = self.round.readings.iter().filter(|(now, uptime)| !self.has_run_too_long(*now, *uptime));
+        agreeing.map(|(now, _)| *now).filter(|now| is_unread(*now) && is_handed_over(*now)).collect()
     }
 
     /// The last round's readings of clocks that have jumped, as one may that is not steady.

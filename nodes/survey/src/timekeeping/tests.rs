@@ -109,7 +109,7 @@ fn an_hour_that_no_clock_counted_shows_even_if_the_replicas_restarted_in_it() {
 
 #[test]
 #[should_panic(expected = "a known issue")]
-fn known_issue_a_suspend_of_the_directory_ends_sound_surveys() {
+fn known_issue_an_uncounted_sleep_of_the_directory_ends_sound_surveys() {
     assert_eq!(surveyed(&[&[Doze(0, 0b111, 12), Wake]]), [true; ANCHORS], "a known issue");
 }
 
@@ -146,6 +146,37 @@ fn an_upgrade_keeps_each_survey_that_the_earlier_releases_readings_bear_out() {
 }
 
 #[test]
+fn a_quick_upgrade_keeps_the_survey_of_an_anchor_that_followed_a_new_replica_until_just_before() {
+    // No other anchor has read both the old processes and the new. The first is upgraded alone.
+    let is_kept = |before: &[Event], after: &[Event]| {
+        let mut model = Model::<released::Released>::new(1);
+        let upgrade = [before, &each(Restart, REPLICAS), after, &[Stop(0), Rounds(1)]].concat();
+        upgrade.into_iter().for_each(|event| _ = model.undergo(event));
+        let mut model = model.upgraded();
+        let alone = surveyed_after(&mut model, &[&[Start(0)]])[0];
+        assert_eq!(surveyed_after(&mut model, &[&each(Start, ANCHORS)]), [alone, true, true]);
+        alone
+    };
+    assert!(is_kept(&[], &[Wait(6), Follow(1)]));
+    assert!(!is_kept(&[], &[Wait(6)]));
+    assert!(!is_kept(&[Stop(0), Sleep(0, HOUR_S)], &[Follow(1)]));
+    // Its last reading is old enough to excuse the replicas' uptimes.
+    assert!(!is_kept(&[Wait(800)], &[Follow(1), Sleep(0, 10)]));
+    assert!(!is_kept(&[Wait(800)], &[Sleep(0, 600), Follow(1)]));
+    // Here they show a sleep that ended just before its call.
+    assert!(!is_kept(&[], &[Sleep(0, 15), Follow(1)]));
+}
+
+#[test]
+fn an_upgrade_for_which_the_directory_was_down_a_while_ends_only_a_sleepers_survey() {
+    let mut model = Model::<released::Released>::new(1);
+    let events = [&[Wait(30)][..], &each(Restart, REPLICAS), &[Rounds(1)], &each(Stop, ANCHORS), &[Sleep(0, 7)]];
+    events.concat().into_iter().for_each(|event| _ = model.undergo(event));
+    let mut model = model.upgraded_after_asking_for(30_000);
+    assert_eq!(surveyed_after(&mut model, &[&each(Start, ANCHORS)]), [false, true, true]);
+}
+
+#[test]
 fn one_voucher_no_longer_suffices_once_an_upgraded_anchor_has_its_own_ties() {
     let mut model = Model::<released::Released>::new(1);
     each(Stop, ANCHORS).into_iter().for_each(|event| _ = model.undergo(event));
@@ -157,8 +188,41 @@ fn one_voucher_no_longer_suffices_once_an_upgraded_anchor_has_its_own_ties() {
 
 #[test]
 #[should_panic(expected = "a known issue")]
-fn known_issue_a_woken_anchor_works_until_its_next_round() {
+fn known_issue_a_woken_anchor_with_no_counter_works_until_its_next_round() {
     let mut model = Model::<Present>::new(1);
     model.undergo(Lose(0, HOUR_S));
     assert!(!model.works_as_surveyed(0), "a known issue");
+}
+
+/// The whole network sleeps. Or most replicas do, and the last reboots. Or every anchor does, and the replicas reboot.
+fn sleeps_that_no_other_machine_shows() -> [Vec<Event>; 3] {
+    [
+        vec![Doze(0b111, 0b111, HOUR_S), Wake],
+        vec![Stop(1), Stop(2), Doze(0b001, 0b011, HOUR_S), Wake, Reboot(2)],
+        [vec![Doze(0b111, 0, HOUR_S), Wake], each(Reboot, REPLICAS)].concat(),
+    ]
+}
+
+#[test]
+fn a_counter_shows_the_sleeps_that_no_other_machine_does_and_ends_no_sound_survey() {
+    let (stops, starts) = (each(Stop, ANCHORS), each(Start, ANCHORS));
+    for sleep in sleeps_that_no_other_machine_shows() {
+        assert!(!surveyed_after(&mut Model::with_counters(1), &[&sleep])[0]);
+        assert!(
+            !surveyed_after(&mut Model::with_counters(1), &[&[Copy(0), Stop(0)], &sleep, &[PutBack(0), Start(0)]])[0]
+        );
+    }
+    let outage: [&[_]; 4] = [&stops, &[Wait(HOUR_S)], &each(Reboot, REPLICAS), &starts];
+    assert_eq!(surveyed_after(&mut Model::with_counters(1), &outage), [true; ANCHORS]);
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_shared_sleep_shows_on_a_machine_with_no_counter() {
+    let is_missed = |sleep: Vec<Event>| {
+        let mut model = Model::<Present>::new(1);
+        sleep.into_iter().chain([Rounds(30)]).any(|event| model.undergo(event).is_some())
+    };
+    let missed = sleeps_that_no_other_machine_shows().map(is_missed);
+    assert_eq!(missed, [false; 3], "a known issue");
 }

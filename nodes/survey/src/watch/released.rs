@@ -32,5 +32,6 @@ pub(super) fn logbook(home: &Home, clock: ClockId, boot: Boot) -> Result<Logbook
         latest: Vec::new(),
         is_one_machine: false,
         jumps: Vec::new(),
+        count: None,
     })
 }

@@ -39,7 +39,7 @@ impl User for Reader {
         let newest = RECORD.lock().snapshots.keys().next_back().copied().unwrap_or(0);
         let (ordered, peer) =
             (RECORD.lock().enrolled.clone(), any_of(&mut self.replicas, network().directory_peers())?);
-        let follow = Follow { after: u64::MAX, wait: false, bookmark: Default::default() };
+        let follow = Follow { after: u64::MAX, wait: false, bookmark: Default::default(), mark: Default::default() };
         let (feed, _) = self.node.call(peer, &follow, CALL_TIME).await??;
         let (Feed::Whole(view), at) = (feed, peer.address) else { bail!("the view is not whole") };
         promise!(view.number() >= newest, "{at} showed snapshot {} after {newest} was confirmed", view.number());

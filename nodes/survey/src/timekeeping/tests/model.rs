@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use alibi_base::{Identity, PublicKey};
-use alibi_directory::clocks::{ClockId, Logbook, Reading, Round};
+use alibi_directory::clocks::{ClockId, Logbook, Reading, Round, UNREAD_FOR_MS};
 use alibi_directory::surveys::{Boot, Dispatch, Progress, Surveys};
+use alibi_net::counter::Count;
 use alibi_onion::NodeKeys;
 use alibi_onion::survey::Pass;
 use alibi_proof::{Disc, Point};
@@ -15,7 +16,7 @@ use alibi_records::snapshot::CircuitKey;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::timekeeping::{Left, Timekeeping};
+use crate::timekeeping::{self, Left, Timekeeping};
 
 pub const ANCHORS: usize = 3;
 pub const REPLICAS: usize = 3;
@@ -53,6 +54,8 @@ pub enum Event {
     Mend(usize),
     Cut(usize),
     Jump(usize, i32),
+    /// The anchors of release 0.9 that run call this replica, without reading its clock.
+    Follow(usize),
 }
 
 /// One release's rules, as a process of an anchor follows them.
@@ -73,6 +76,8 @@ pub struct Machine<F> {
     pub clock: ClockId,
     pub boot: Boot,
     pub now_ms: u64,
+    /// Of a counter that starts anew at each waking, if it has one.
+    ticks: Option<u64>,
     /// One that is damaged is read as none.
     pub file: Option<F>,
     copy: Option<F>,
@@ -93,6 +98,7 @@ pub struct Replica {
     run: u64,
     started_ms: u64,
     logbooks: BTreeMap<PublicKey, Logbook>,
+    released_calls: BTreeMap<PublicKey, u64>,
 }
 
 /// An anchor works under its survey, although it has moved.
@@ -154,6 +160,7 @@ impl Replica {
             run: random.random(),
             started_ms: now_ms,
             logbooks,
+            released_calls: BTreeMap::new(),
         }
     }
 }
@@ -163,7 +170,10 @@ impl Rules for Present {
     const DIRECTORY_REMEMBERS: bool = true;
 
     fn start(machine: &Machine<Left>) -> Self {
-        Self(Timekeeping::new(machine.key, machine.clock, machine.boot, machine.file.clone().unwrap_or(Left::Nothing)))
+        let left = machine.file.clone().unwrap_or(Left::Nothing);
+        let count = machine.ticks.map(|ticks| Count { ticks, raw_ns: machine.now_ms * 1_000_000, ns_per_tick: 1e6 });
+        let start = timekeeping::Start { ms: machine.now_ms, count };
+        Self(Timekeeping::new(machine.key, machine.clock, machine.boot, start, left))
     }
 
     fn ask(&mut self, machine: &mut Machine<Left>, replicas: &mut [Replica], random: &mut StdRng) -> bool {
@@ -175,6 +185,7 @@ impl Rules for Present {
             round.logbooks.extend(replica.logbooks.clone().into_iter().filter(|_| question.wants_logbooks));
             let reading = Reading { clock: replica.clock, ms: replica.now_ms, asked_ms, heard_ms: asked_ms + WAY_MS };
             round.readings.push((reading, replica.uptime()));
+            round.released_calls.extend(replica.released_calls.get(&machine.key).map(|ms| (replica.clock, *ms)));
         }
         self.0.hear(&round, &Vec::from_iter((0..ANCHORS).map(key)), random);
         machine.file = self.0.logbook().cloned().map(Left::Own).or(machine.file.take());
@@ -200,6 +211,10 @@ impl<R: Rules> Model<R> {
         Self::founded(seed, |model| model.replicas[0].clock = model.machines[0].clock)
     }
 
+    pub fn with_counters(seed: u64) -> Self {
+        Self::founded(seed, |model| model.machines.iter_mut().for_each(|it| it.ticks = Some(it.now_ms)))
+    }
+
     fn founded(seed: u64, change: impl FnOnce(&mut Self)) -> Self {
         let (mut random, mut surveys) = (StdRng::seed_from_u64(seed), Surveys::default());
         surveys.order(&Vec::from_iter((0..ANCHORS).map(key).map(member)), &[], |_| true);
@@ -208,6 +223,7 @@ impl<R: Rules> Model<R> {
             clock: ClockId(random.random()),
             boot: Boot::new(&anchor.to_string(), Duration::ZERO).on("metal"),
             now_ms: random.random_range(1 << 23..1 << 24),
+            ticks: None,
             file: None,
             copy: None,
             is_dozing: false,
@@ -229,7 +245,19 @@ impl<R: Rules> Model<R> {
         let machines = Vec::from_iter(machines.into_iter().map(|machine| {
             let Machine { key, clock, boot, now_ms, is_dozing, has_moved, is_drowsy, was_unlisted, .. } = machine;
             let file = Some(read(&machine));
-            Machine { key, clock, boot, now_ms, file, copy: None, is_dozing, has_moved, is_drowsy, was_unlisted }
+            Machine {
+                key,
+                clock,
+                boot,
+                now_ms,
+                ticks: None,
+                file,
+                copy: None,
+                is_dozing,
+                has_moved,
+                is_drowsy,
+                was_unlisted,
+            }
         }));
         Model { processes: machines.iter().map(|_| None).collect(), machines, replicas, surveys, random }
     }
@@ -255,6 +283,7 @@ impl<R: Rules> Model<R> {
                 let machine = &mut self.machines[anchor];
                 machine.now_ms -= 1_000 * u64::from(seconds);
                 (machine.has_moved, machine.is_drowsy) = (true, true);
+                self.power_up(anchor);
             }
             Event::Doze(anchors, replicas, seconds) => {
                 self.undergo(Event::Wake);
@@ -265,7 +294,9 @@ impl<R: Rules> Model<R> {
                 self.pass(1_000 * u64::from(seconds));
             }
             Event::Wake => {
-                self.machines.iter_mut().for_each(|machine| machine.is_dozing = false);
+                for anchor in 0..ANCHORS {
+                    std::mem::take(&mut self.machines[anchor].is_dozing).then(|| self.power_up(anchor));
+                }
                 self.replicas.iter_mut().for_each(|replica| replica.is_dozing = false);
             }
             Event::Start(anchor) | Event::Resurvey(anchor) if self.machines[anchor].is_dozing => {}
@@ -288,6 +319,15 @@ impl<R: Rules> Model<R> {
                 let replica = &mut self.replicas[replica];
                 (replica.run, replica.started_ms, replica.is_cut) = (self.random.random(), replica.now_ms, false);
                 replica.logbooks.clear();
+                replica.released_calls.clear();
+            }
+            Event::Follow(replica) => {
+                let replica = &mut self.replicas[replica];
+                let running =
+                    self.machines.iter().zip(&self.processes).filter(|(it, run)| !it.is_dozing && run.is_some());
+                if !replica.is_silent() && replica.uptime().ms <= UNREAD_FOR_MS {
+                    replica.released_calls.extend(running.map(|(machine, _)| (machine.key, replica.now_ms)));
+                }
             }
             Event::Reboot(replica) => {
                 self.replicas[replica] = Replica::booted(self.replicas[replica].address, &mut self.random);
@@ -303,8 +343,18 @@ impl<R: Rules> Model<R> {
         None
     }
 
+    /// A process that sees its counter start anew makes way for another.
+    fn power_up(&mut self, anchor: usize) {
+        if let Some(ticks) = &mut self.machines[anchor].ticks {
+            *ticks = 0;
+            self.processes[anchor].is_some().then(|| self.undergo(Event::Start(anchor)));
+        }
+    }
+
     fn pass(&mut self, ms: u64) {
-        self.machines.iter_mut().filter(|it| !it.is_dozing).for_each(|machine| machine.now_ms += ms);
+        for machine in self.machines.iter_mut().filter(|it| !it.is_dozing) {
+            (machine.now_ms, machine.ticks) = (machine.now_ms + ms, machine.ticks.map(|ticks| ticks + ms));
+        }
         self.replicas.iter_mut().filter(|it| !it.is_dozing).for_each(|replica| replica.now_ms += ms);
     }
 

@@ -74,9 +74,15 @@ impl Rules for Released {
 
 impl Model<Released> {
     pub fn upgraded(self) -> Model<Present> {
+        self.upgraded_after_asking_for(0)
+    }
+
+    /// Each of its last readings came only after so long.
+    pub fn upgraded_after_asking_for(self, ms: u64) -> Model<Present> {
         self.with_files(|&Machine { clock, boot, ref file, .. }| {
             let (lost, agreed) = file.clone().unwrap_or_default();
-            let (name, ties) = (boot.after_sleep(lost), Vec::from_iter(agreed.into_values()));
+            let ties = Vec::from_iter(agreed.into_values().map(|it| Reading { asked_ms: it.asked_ms - ms, ..it }));
+            let name = boot.after_sleep(lost);
             let (is_first, replicas) = (lost.is_zero(), ties.len());
             Left::Released(Logbook {
                 clock,
@@ -88,6 +94,7 @@ impl Model<Released> {
                 replicas,
                 is_one_machine: false,
                 jumps: Vec::new(),
+                count: None,
             })
         })
     }

@@ -37,6 +37,11 @@ fn history(seed: u64) -> Vec<Event> {
 
 /// Some anchors sleep together, perhaps with one replica, and faults befall the machines meanwhile and afterwards.
 fn shared_sleep(seed: u64) -> Vec<Event> {
+    sleep_among(seed, &[0b001, 0b011], 2)
+}
+
+/// The anchors are one of these sets, and the replicas one of the first so many.
+fn sleep_among(seed: u64, anchors: &[u8], replicas: u8) -> Vec<Event> {
     let random = &mut StdRng::seed_from_u64(seed);
     let faults = |random: &mut StdRng, most| {
         let count = random.random_range(0..=most);
@@ -49,7 +54,7 @@ fn shared_sleep(seed: u64) -> Vec<Event> {
             _ => *[Rounds(1), Rounds(3), Wait(30)].choose(random).unwrap(),
         }))
     };
-    let doze = Doze(*[0b001, 0b011].choose(random).unwrap(), random.random_range(0..2), 100);
+    let doze = Doze(*anchors.choose(random).unwrap(), random.random_range(0..replicas), 100);
     [faults(random, 3), vec![doze], faults(random, 12), vec![Wake], faults(random, 6), vec![Rounds(4)]].concat()
 }
 
@@ -85,6 +90,22 @@ fn no_history_lets_an_anchor_keep_its_survey_through_a_sleep() {
 #[test]
 fn no_history_lets_machines_that_slept_together_keep_a_survey() {
     assert_eq!(search::<Present>(shared_sleep, 10_000), BTreeMap::new());
+}
+
+#[test]
+fn on_machines_with_counters_none_does_whoever_slept_along() {
+    let breaches = |model: fn(u64) -> Model<Present>| {
+        let histories = (0..4_000).map(|seed| sleep_among(seed, &[0b001, 0b011, 0b111], 8));
+        let is_breach = |history: &Vec<Event>| {
+            let mut model = model(0);
+            history.iter().any(|event| model.undergo(*event).is_some())
+        };
+        histories.filter(is_breach).count()
+    };
+    let without = breaches(Model::new);
+    println!("{without} without counters");
+    assert!(without > 0);
+    assert_eq!(breaches(Model::with_counters), 0);
 }
 
 #[test]
