@@ -141,20 +141,33 @@ Each upset has two parts.
 
 - **First the relays' cores are full, and of control cells.** They carry 400,000 to 460,000 packets a second, of which a calm day takes 315,000. In its first 20 s the cold start spent 228 packets on each client, half of them control cells, and proved nothing.
   Key agreement was about a tenth of the time of clients, relays and endpoints in its seconds 8 to 13.
-- **Then the machine has room, and clients wait.** From the cold start's 25th second, ten cores had nothing to do and 70% of offers were refused as `PlannersBusy`. From 10 s after the exodus, hops were on time, and 18% of offers were still refused as `Busy`.
+- **Then the machine has room, and clients wait.** From the cold start's 25th second, ten cores had nothing to do and 60 to 70% of offers were refused as `PlannersBusy`. From 10 s after the exodus, hops were on time, and 18% of offers were still refused as `Busy`.
   That tail is a quarter of what the exodus cost. After the burst the rate fell again, to 15,000.
 
 So the last clients were last because they waited for a turn or for the limit, and none for a disk or a slow machine.
 
+Three more rows ran once each, on seeds 8104 to 8106.
+
+- **`double`** had 18,772 in its worst 5 s and 33,142 in its best. At 32,000 a second the relays' cores carried 290,000 payload and 105,000 control cells, with one core of 14 to spare. In each swing the control cells rose by half or more.
+- **`site`** does lose Frankfurt's 323 relays, its landmark, its planner and its replicas. It went from 23,952 to 20,474 in the worst 5 s, with six cores to spare.
+- **`steal`** had a flat 15,320, with six cores to spare and hops 0.8 ms late. 18% of offers were refused as `Busy`, and 17% as `TooSlow`, where a quiet host has 10%.
+
 ### The lab's own part
 
-A cold start of half the size ran on 16 cores. Then it ran again with the clients on ten further cores, in nine threads and not four, and the Earth's workers on six more. The relays and all other nodes stayed on the first 16.
+Each row ran at half the size on 16 cores. Then it ran again with the clients' processes moved to ten further cores, and the Earth's workers to six more. The relays and all other nodes stayed on the first 16.
+In the cold start the clients also had nine threads in place of four.
 
 | | On 16 cores | With cores of their own |
 |---|---|---|
-| Seconds until the first hundred offers a second were in time | 31 | 9 |
-| In time in the 37th second, of about 12,000 on a calm day | 1,500 | 11,000 |
-| Seconds with hops over 100 ms late | 25 | 10 |
+| `cold --at-once`: seconds until a hundred offers a second were in time | 31 | 9 |
+| In time in the 37th second, where a calm day has about 12,000 | 1,500 | 11,000 |
 | Refused, in % of offers | 99 | 68 |
+| `exodus`: the worst 5 s, in % of the rate before | 28 | 91 |
+| Refused | 38 | 24 |
+| `burst`: the worst 5 s | 51 | 91 |
+| Refused | 60 | 52 |
 
-So the lab's shortage of cores makes the dead time three times as long. But with twice the cores, half the rate still took 20 s, against an aim of 5, and a quarter of all offers were refused as `PlannersBusy`.
+So nine tenths of the exodus's dip, and four fifths of the burst's, need a machine that is nearly full. It is a feedback: hops that are some milliseconds late make clients send more control cells, which make hops later.
+That does not excuse the product, since the move also gave the relays and endpoints the cores that the lab had left.
+
+The cold start's dead time is three times as long on shared cores. But even with twice the cores, half the rate took 20 s, against an aim of 5, and a quarter of all offers were refused as `PlannersBusy`.
