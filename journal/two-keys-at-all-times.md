@@ -36,4 +36,4 @@ Those hid the other two, which took a sweep of fewer kinds of change: a restored
 - An inbox that is restored from before an item was fetched shows it as unfetched, until an editor fetches again.
 - An item that a release up to 0.8.0 dropped, on the word of a story's only editor, is covered only by the note that the story has one key.
 - The desk cannot put back an item that its bureau has lost. It names the last copy.
-- A release that [no desk has seen](bugs/restore-loses-release.md), or that [no sender left](bugs/old-sender-leaves-no-release.md), can still hide one key. A lost item can be [called removed](bugs/lost-item-called-removed.md).
+- A release that [no desk has seen](bugs/restore-loses-release.md), or that [no sender left](bugs/old-sender-leaves-no-release.md), can still hide one key.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use alibi_protocol::mail::custody::Custody;
-use alibi_protocol::mail::{Failure, Held, ItemId, Kind, Search, Shelf};
+use alibi_protocol::mail::{Failure, Held, ItemId, Kind, Search, Shelf, any_parcel_of};
 use futures_util::{StreamExt, stream};
 
 use crate::{Bureau, Unreached};
@@ -102,8 +102,7 @@ impl Holdings {
 
     /// For an item of which no bureau has a parcel: whether one has removed that on purpose.
     ///
-    /// Only a release names the parcel. Without one it goes by the word that a removal leaves behind at the item's `own`
-    /// bureau, which the loss of a disk does not.
+    /// A release names the parcel. Without one, the item's `own` bureau is asked by its id, if an editor has fetched it.
     pub(crate) async fn was_removed(&self, id: ItemId, own: &str) -> Result<bool, Unreached> {
         let mut is_named = false;
         for Filed { bureau, held } in self.of(id) {
@@ -114,7 +113,11 @@ impl Holdings {
                 }
             }
         }
-        let at_own = self.of(id).iter().filter(|filed| filed.bureau.name == own).flat_map(|filed| &filed.held);
-        Ok(!is_named && at_own.into_iter().any(|it| it.label.kind == Kind::Fetched))
+        let has_word =
+            |filed: &&Filed| filed.bureau.name == own && filed.held.iter().any(|it| it.label.kind == Kind::Fetched);
+        match self.of(id).iter().find(has_word).filter(|_| !is_named) {
+            Some(filed) => filed.bureau.has_removed(any_parcel_of(id)).await,
+            None => Ok(false),
+        }
     }
 }

@@ -200,21 +200,27 @@ fn one_key_is_told_although_the_sender_left_no_release() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_a_lost_item_without_a_release_is_called_removed() {
+fn a_lost_item_without_a_release_is_missing() {
     let room = Newsroom::start();
-    let (item, _) = room.deliver("edna");
+    let [item, removed] = [(); 2].map(|()| room.deliver("edna").0);
+    room.remove_stored(&format!("item-{removed}"));
     room.lose(&item);
     room.add_editor("fay", STORY);
+    let absence = |told: &Value, id: &str| {
+        told["absent"].as_array().unwrap().iter().find(|it| it["id"] == id).map(|it| it["absence"].clone())
+    };
     let told = crate::eventually("it is missed", || {
-        Some(room.fetch("fay")).filter(|told| told["absent"][0]["id"] == item).ok_or(())
+        Some(room.fetch("fay")).filter(|told| absence(told, &item).is_some()).ok_or(())
     });
-    assert_eq!(told["absent"][0]["absence"], "missing", "a known issue");
+    assert_eq!(
+        [absence(&told, &item), absence(&told, &removed)],
+        [Some("missing".into()), Some("fetched_before".into())]
+    );
+    room.run("desk hand-over --home edna --story harbour").fails(1, &format!("{item}  NOT HANDED OVER"));
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_an_item_that_was_removed_and_sent_again_is_called_removed_when_it_is_lost() {
+fn an_item_that_was_removed_and_sent_again_is_sent_once_more_when_it_is_lost() {
     let room = Newsroom::start();
     let item = room.seal("--message news");
     let name = format!("item-{item}");
@@ -229,7 +235,17 @@ fn known_issue_an_item_that_was_removed_and_sent_again_is_called_removed_when_it
     assert_eq!(room.kept(), ["one_key"]);
     room.lose(&item);
     let told = room.run_until("outbox --home ana", |ran| is_stored() || ran.out.contains("on purpose"));
-    assert!(!told.out.contains("on purpose"), "a known issue");
+    assert!(!told.out.contains("on purpose") && is_stored());
+
+    // Now every store goes back to just after the removal.
+    room.fetch("edna");
+    for copy in [&name, &format!("fetched-{item}")].into_iter().flat_map(|start| room.copies(start)) {
+        let folder = copy.parent().unwrap();
+        fs::remove_file(folder.ancestors().nth(2).unwrap().join("kept/files").join(folder.file_name().unwrap())).ok();
+        fs::remove_dir_all(folder).unwrap();
+    }
+    let told = room.run_until("outbox --home ana", |ran| is_stored() || ran.out.contains("on purpose"));
+    assert!(!told.out.contains("on purpose") && is_stored());
 }
 
 #[test]

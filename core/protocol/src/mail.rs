@@ -128,6 +128,11 @@ pub fn editors_file(manifest: &Manifest) -> UploadId {
     UploadId(short_hash("alibi editor's file 1", manifest))
 }
 
+/// Stands for all of an item's parcels, in [`Ask::Inspect`]. An inbox of release 0.9.0 knows of no such file.
+pub fn any_parcel_of(id: ItemId) -> UploadId {
+    UploadId(short_hash("alibi any parcel of an item 1", &id))
+}
+
 impl Label {
     /// That of this editor's sign that she has answered the item.
     pub fn answered(id: ItemId, editor: &PublicKey) -> Self {
@@ -144,6 +149,11 @@ impl Label {
     /// The file's name, if an editor of this story stores the parcel.
     pub fn name_under(&self, story: Shelf) -> String {
         self.to_string().replace('.', &format!("-{story}."))
+    }
+
+    /// The file's id, if the parcel is empty too.
+    pub fn empty_file_under(&self, story: Shelf) -> UploadId {
+        editors_file(&Manifest { name: self.name_under(story), size: 0, sha256: Hash::of_parts(&[]) })
     }
 }
 
@@ -184,7 +194,7 @@ pub enum Ask {
         offset: u64,
     },
     /// Has every copy of a parcel read through, so that a damaged one is no longer listed or served. It fails as
-    /// [`Failure::Removed`] for a parcel that was removed on purpose.
+    /// [`Failure::Removed`] for a parcel that was removed on purpose, unless it came again and was then lost.
     Inspect(UploadId),
     /// For editors: stores a span of a parcel that is not an item. It may be repeated.
     Put {

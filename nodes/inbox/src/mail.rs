@@ -40,7 +40,7 @@ impl Store {
             Ask::Put { story, label, size, sha256, offset, bytes } => {
                 // Release 0.7.0 stored replies under their bare labels.
                 let names = [label.name_under(story), label.to_string()].map(|name| Manifest { name, size, sha256 });
-                let is_removed = |manifest| self.parcels.was_removed(mail::editors_file(manifest));
+                let is_removed = |manifest| self.parcels.was_ever_removed(mail::editors_file(manifest));
                 match label.kind == Kind::Reply && offset == 0 && names.iter().any(is_removed) {
                     true => Err(Failure::Removed),
                     false => self.check_story(label, story).and_then(|()| self.put(names[0].clone(), offset, &bytes)),
@@ -73,10 +73,9 @@ impl Store {
             Kind::Reply => Ok(()),
             Kind::Key | Kind::Answered => self.parcels.expect(item),
             // Every bureau gets this word. Its sender heeds it only on a shelf that the item's cover names.
-            Kind::Fetched => self.parcels.expect(item).or_else(|why| {
-                let others = self.parcels.list(|it| (it.kind, it.id) == (item.kind, item.id))?;
-                others.is_empty().then_some(()).ok_or(why)
-            }),
+            // One that lacks the item takes it under any story, so an item that has only just come need not be seen.
+            Kind::Fetched if self.parcels.lately(|it| (it.kind, it.id) == (item.kind, item.id))?.is_empty() => Ok(()),
+            Kind::Fetched => self.parcels.expect(item),
             Kind::Item => Err(Failure::Refused("only reporters send items".into())),
         }
     }
@@ -147,6 +146,21 @@ mod tests {
             let sign = Ask::put_key(story, Label { kind: Kind::Answered, ..label }, Vec::new());
             assert_eq!([Ask::ReadItem { story, file, offset }, put, key, sign].map(is_answered), [story == shelf; 4]);
         }
+    }
+
+    #[test]
+    fn word_of_other_bureaus_items_has_the_stores_listed_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(folder.path()).unwrap();
+        let put = |number| {
+            let (label, sha256) =
+                (Label { kind: Kind::Fetched, id: ItemId([number; 16]), shelf: Shelf([2; 16]) }, Hash::of_parts(&[]));
+            let put = Ask::Put { story: Shelf([3; 16]), label, size: 0, sha256, offset: 0, bytes: Vec::new() };
+            // A disk that stalls counts as unread.
+            assert!((0..20).any(|_| matches!(store.answer_mail(put.clone(), true), Answer::Stored(_))));
+        };
+        (0..3).for_each(put);
+        assert_eq!(store.parcels.lately(|_| true), Ok(Vec::new()));
     }
 
     #[test]

@@ -513,12 +513,17 @@ impl<'a> Outbox<'a> {
             }
             for item in items {
                 let (held, word) = (&listed[&item.id], item.fetched_label(self.reporter));
-                if item.keeping().is_none() && held.iter().all(|held| held.label != word) {
+                let has_word = held.iter().any(|held| held.label == word);
+                if item.keeping().is_none() && !has_word {
                     continue;
                 }
                 standing.fetched.insert(item.id);
-                if let Some(gone) = item.stored_as.filter(|parcel| held.iter().all(|held| held.file != *parcel)) {
-                    standing.removed.extend(counter.has_removed(gone).await?.then_some(item.id));
+                // A bureau that knows nothing of the word has gone back to before the fetch. The item may have come again since.
+                if let Some(gone) = item.stored_as.filter(|parcel| held.iter().all(|held| held.file != *parcel))
+                    && counter.has_removed(gone).await?
+                    && (has_word || counter.has_removed(word.empty_file_under(item.label().shelf)).await?)
+                {
+                    standing.removed.insert(item.id);
                 }
             }
             Ok(())

@@ -11,6 +11,7 @@ use alibi_base::plural::{counted, counted_as};
 use anyhow::{Context, bail, ensure};
 
 use super::calls::Wait;
+use super::dates::{Date, Record};
 use super::stock::{Holding, Standing, Stock, are_enough};
 use super::survey::Want;
 use super::{Stores, Survey, in_folder};
@@ -18,7 +19,8 @@ use crate::item::{KINDS, Name};
 
 /// Marks a folder as a backup.
 const MARK: &str = "backup";
-/// Has an empty file for each item that was removed after the backup had copied it. The copy stays, and is never restored.
+/// Has a file for each item that was removed after the backup had copied it, with the date if that is known. The copy stays,
+/// and is never restored.
 const REMOVED: &str = "removed";
 
 pub struct Outcome {
@@ -88,7 +90,7 @@ impl Stores {
         }
         self.inspect(&found, last);
         // Items that arrive after this are owed to the next backup.
-        let first = self.survey();
+        let first = self.dated_survey();
         let read = Vec::from_iter((0..last).filter_map(|index| first.standing(index)));
         if !are_enough(&read, last) {
             let is_unread = |&index: &usize| {
@@ -107,16 +109,25 @@ impl Stores {
             wants.retain(|want| !matches!(want, Want::Copy(name) if removed.contains(name)));
             self.give(survey, last, wants)
         };
-        let (copied, second) = (round(&first).copied, round(&self.survey()));
+        let (copied, second) = (round(&first).copied, round(&self.dated_survey()));
         ensure!(second.failed == 0, "{} could not be copied", counted(second.failed, "item"));
 
-        let after = self.survey();
+        let after = self.dated_survey();
         let saved = after.backup()?;
         let (mut noted, removed) = (self.removed_since_backup()?, after.removed());
-        for name in noted.extract_if(.., |name| after.has_anew(name)) {
+        // Whatever is sent again goes to every store that works.
+        let source = (0..last).find(|&index| after.standing(index) == Some(Standing::Marked));
+        source.map_or(Ok(()), |source| self.pass_on_dates(&after, source, last))?;
+        for name in self.stored_anew(&after, &noted)? {
             self.0[last].medium.remove(&format!("{REMOVED}/{name}"))?;
+            noted.remove(&name);
         }
-        let note = |name: &Name| self.0[last].medium.write(&format!("{REMOVED}/{name}"), b"");
+        let note = |name: &Name| {
+            let date = self.last_removal(&after, last, name).and_then(|record| record.removed);
+            self.0[last]
+                .medium
+                .write(&format!("{REMOVED}/{name}"), String::from_iter(date.map(|it| it.to_string())).as_bytes())
+        };
         removed.iter().filter(|name| saved.has_copy(name) && !noted.contains(name)).try_for_each(|name| note(name))?;
         let by_most = after.removed_by_most(last);
         let missed =
@@ -139,6 +150,35 @@ impl Stores {
         })
     }
 
+    fn dated_survey(&self) -> Survey {
+        self.date_removals(self.survey(), self.0.len() - 1)
+    }
+
+    /// That of a removal which the backup notes.
+    fn noted_date(&self, name: &Name) -> io::Result<Option<Date>> {
+        let note = self.0[self.0.len() - 1].read_small(&format!("{REMOVED}/{name}"))?;
+        Ok(String::from_utf8_lossy(&note).parse().ok())
+    }
+
+    /// Those of the `noted` items that the stores have taken since.
+    fn stored_anew(&self, survey: &Survey, noted: &BTreeSet<Name>) -> io::Result<Vec<Name>> {
+        let mut anew = Vec::new();
+        for name in noted.iter().filter(|name| survey.has_again(name)) {
+            let stored = self.records(survey, self.0.len() - 1, name, Holding::Copy)?.iter().map(|it| it.stored).max();
+            if stored >= self.noted_date(name)? {
+                anew.push(name.clone());
+            }
+        }
+        Ok(anew)
+    }
+
+    /// Whether the backup's copy is later than the removal that the stores note, which an older backup may have told them of.
+    fn is_backed_up_anew(&self, survey: &Survey, name: &Name) -> io::Result<bool> {
+        let last = self.0.len() - 1;
+        let removed = self.records(survey, last, name, Holding::Removed)?.iter().map(|it| it.removed).max().flatten();
+        removed.map_or(Ok(false), |removed| Ok(self.0[last].read_dated(name)?.stored >= removed))
+    }
+
     fn removed_since_backup(&self) -> io::Result<BTreeSet<Name>> {
         let (backup, mut names) = (&self.0[self.0.len() - 1].medium, BTreeSet::new());
         for kind in KINDS {
@@ -150,17 +190,37 @@ impl Stores {
     fn fill_stores(&self) -> anyhow::Result<Outcome> {
         let (found, stores) = (self.survey(), 0..self.0.len() - 1);
         self.all().for_each(|index| _ = self.inspect(&found, index));
-        let survey = self.survey();
+        let survey = self.dated_survey();
         let saved = survey.backup()?;
-        let (noted, in_stores) = (self.removed_since_backup()?, survey.removed());
-        let is_removed = |name: &Name| noted.contains(name) && !survey.has_anew(name) || in_stores.contains(name);
+        let (mut noted, mut in_stores) = (self.removed_since_backup()?, survey.removed());
+        self.stored_anew(&survey, &noted)?.iter().for_each(|name| _ = noted.remove(name));
+        for name in in_stores.clone().into_iter().filter(|name| saved.has_copy(name) && !noted.contains(name)) {
+            if self.is_backed_up_anew(&survey, name)? {
+                in_stores.remove(name);
+            }
+        }
+        let is_removed = |name: &Name| noted.contains(name) || in_stores.contains(name);
         let give = |index| {
             let wants = survey.wants_despite_removal(index, |name| saved.has_copy(name) && !is_removed(name));
             let unless_removed = |want| match want {
                 Want::Copy(name) if is_removed(&name) => Want::NoteOfRemoval(name),
                 want => want,
             };
-            self.give(&survey, index, wants.into_iter().map(unless_removed).collect())
+            let wants = BTreeSet::from_iter(wants.into_iter().map(unless_removed));
+            let is_told =
+                |name: &&Name| wants.contains(&Want::NoteOfRemoval((*name).clone())) && !in_stores.contains(name);
+            let told = Vec::from_iter(noted.iter().filter(is_told));
+            let mut filled = self.give(&survey, index, wants);
+            let date = |name: &Name| {
+                let record = Record { removed: self.noted_date(name)?, ..self.0[self.0.len() - 1].read_dated(name)? };
+                self.0[index].write_dated(name, &record)
+            };
+            // A record without its note would be that of a lost item.
+            if filled.failed == 0 {
+                filled.failed = told.into_iter().filter(|name| date(name).is_err()).count() as u64;
+            }
+            filled.failed += u64::from(self.pass_on_dates(&survey, self.0.len() - 1, index).is_err());
+            filled
         };
         let filled = Vec::from_iter(stores.map(give));
         for (index, filled) in filled.iter().enumerate() {
@@ -195,8 +255,9 @@ impl Survey {
         noted.chain(self.removed_by_most(self.0.len() - 1)).collect()
     }
 
-    /// Whether the stores have a copy, and know of no removal. Empty ones take a removed item again under its first name.
-    fn has_anew(&self, name: &Name) -> bool {
+    /// Whether the stores have a copy, and know of no removal. Empty ones take a removed item again under its first name,
+    /// and an old disk still has it.
+    fn has_again(&self, name: &Name) -> bool {
         let stores = || self.0[..self.0.len() - 1].iter().flatten();
         stores().any(|stock| stock.has_copy(name)) && !stores().any(|stock| stock.removed.contains(name))
     }

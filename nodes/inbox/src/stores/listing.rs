@@ -1,6 +1,6 @@
 //! The parcels in one store. It is listed for one asker at a time, and a folder only if it has changed.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -34,6 +34,9 @@ pub struct Listing {
     pub standing: Standing,
     /// In order of their ids.
     pub parcels: Vec<Arc<Parcel>>,
+    /// The files of which it has a record, but no copy.
+    pub gone: Vec<Name>,
+    pub removed: BTreeSet<Name>,
 }
 
 #[derive(Default)]
@@ -111,9 +114,7 @@ fn read(member: &Member, known: &Known, before: &[Arc<Parcel>]) -> io::Result<(L
         if name.file().is_none() {
             continue;
         }
-        // The lock is not held while a store is read, since that may hang.
-        let met = known.lock().get(name).cloned();
-        parcels.extend(match met.map_or_else(|| member.read_record(name).map(|it| meet(known, name, it)), Ok) {
+        parcels.extend(match meet(member, known, name) {
             Ok(parcel) => parcel,
             Err(why) if !member.is_to_blame(&why) => return Err(why),
             Err(_) => {
@@ -124,9 +125,15 @@ fn read(member: &Member, known: &Known, before: &[Arc<Parcel>]) -> io::Result<(L
     }
     // Only an id in capitals can be out of place.
     parcels.sort_by_key(|parcel| parcel.held.file);
-    Ok((Listing { standing: stock.standing, parcels }, is_whole))
+    let gone = stock.recorded.iter().filter(|name| name.is(FILES) && !stock.has_copy(name)).cloned().collect();
+    Ok((Listing { standing: stock.standing, parcels, gone, removed: stock.removed }, is_whole))
 }
 
-fn meet(known: &Known, name: &Name, manifest: Manifest) -> Option<Arc<Parcel>> {
-    known.lock().entry(name.clone()).or_insert_with(|| Parcel::of(name, manifest)).clone()
+/// `None` if the file is no parcel. The lock is not held while the store is read, since that may hang.
+pub fn meet(member: &Member, known: &Known, name: &Name) -> io::Result<Option<Arc<Parcel>>> {
+    if let Some(met) = known.lock().get(name) {
+        return Ok(met.clone());
+    }
+    let manifest = member.read_record(name)?;
+    Ok(known.lock().entry(name.clone()).or_insert_with(|| Parcel::of(name, manifest)).clone())
 }

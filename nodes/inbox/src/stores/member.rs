@@ -11,6 +11,7 @@ use alibi_stores::Failure;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use super::dates::{self, Record};
 use super::flaws::{FLAWS, Flaw, Notes, subject_of};
 use super::medium::Medium;
 use super::pace::Pace;
@@ -252,8 +253,11 @@ impl Member {
 
     /// Call this once the item is on disk.
     pub fn record(&self, name: &Name, manifest: &Manifest) -> io::Result<()> {
-        let record = toml::to_string(manifest).map_err(io::Error::other)? + released::RECORD_END;
-        self.medium.write(&format!("{KEPT}/{name}"), record.as_bytes())?;
+        self.record_as_of(name, manifest, dates::now())
+    }
+
+    fn record_as_of(&self, name: &Name, manifest: &Manifest, stored: dates::Date) -> io::Result<()> {
+        self.write_dated(name, &Record { manifest: manifest.clone(), stored, removed: None })?;
         self.flaws.lock().remove(name);
         if self.medium.folder().is_none() {
             self.young.lock().push_back((Instant::now(), name.clone()));
@@ -290,8 +294,19 @@ impl Member {
 
     /// Writes an item, if the source has its hash, and then its record. `InvalidData` means that the source failed.
     pub fn put(&self, name: &Name, manifest: &Manifest, source: impl Read) -> io::Result<()> {
+        self.put_as_of(name, manifest, dates::now(), source)
+    }
+
+    /// The same for a copy of an item that was `stored` earlier.
+    pub fn put_as_of(
+        &self,
+        name: &Name,
+        manifest: &Manifest,
+        stored: dates::Date,
+        source: impl Read,
+    ) -> io::Result<()> {
         self.medium.write_item(name, manifest, &mut Verified::new(source, manifest))?;
-        self.record(name, manifest)
+        self.record_as_of(name, manifest, stored)
     }
 
     /// The copies to read before their turn: those that it could not give, and, once, each that has had time to settle.

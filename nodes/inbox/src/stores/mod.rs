@@ -8,6 +8,7 @@ mod aliases;
 pub mod backup;
 mod bucket;
 mod calls;
+mod dates;
 mod flaws;
 mod folder;
 mod listing;

@@ -18,6 +18,28 @@ const FORMAT: u32 = 1;
 /// By each folder's label.
 pub type Mounts = BTreeMap<String, PathBuf>;
 
+#[derive(PartialEq)]
+enum Note {
+    Sound(Mounts),
+    Absent,
+    Damaged,
+}
+
+impl Note {
+    fn mounts(&self) -> Option<&Mounts> {
+        if let Self::Sound(mounts) = self { Some(mounts) } else { None }
+    }
+}
+
+fn read(member: &Member, path: &str) -> io::Result<Note> {
+    match unless_gone(member.read_small(path)) {
+        Ok(None) => Ok(Note::Absent),
+        Ok(Some(bytes)) => Ok(checksummed::decode(FORMAT, &bytes).map_or(Note::Damaged, Note::Sound)),
+        Err(why) if member.is_to_blame(&why) => Ok(Note::Damaged),
+        Err(why) => Err(why),
+    }
+}
+
 impl Stores {
     /// Inboxes that share stores may mount them differently, so each has a note of its own.
     fn note_of_mounts(&self) -> String {
@@ -32,14 +54,16 @@ impl Stores {
         if unknown.is_empty() {
             return;
         }
-        let read = move |_, member: &Member| member.read_small(&path);
         // Any one store may know, and those that do not answer are asked again at each muster.
-        for note in self.ask(Wait::TRIFLE, read).into_iter().flatten() {
-            let mounts: Mounts = checksummed::decode(FORMAT, &note).unwrap_or_default();
-            for member in unknown.iter().map(|&index| &self.0[index]) {
-                if let Some((known, mount)) = member.medium.mount().zip(mounts.get(&member.label)) {
-                    known.lock().get_or_insert(mount.clone());
-                }
+        let notes = Vec::from_iter(self.ask(Wait::TRIFLE, move |_, member| read(member, &path)).into_iter().flatten());
+        let is_damaged = notes.contains(&Note::Damaged);
+        for member in unknown.iter().map(|&index| &self.0[index]) {
+            let noted = notes.iter().find_map(|note| note.mounts()?.get(&member.label)).map(PathBuf::as_path);
+            // What a damaged note said is not known, so the folder must then be a disk of its own.
+            if let Some((known, mount)) =
+                member.medium.mount().zip(noted.or(member.medium.folder().filter(|_| is_damaged)))
+            {
+                known.lock().get_or_insert(mount.into());
             }
         }
     }
@@ -52,8 +76,8 @@ impl Stores {
         let known = |member: &Member| Some((member.label.clone(), member.medium.mount()?.lock().clone()?));
         let (mounts, path) = (Mounts::from_iter(self.0.iter().filter_map(|it| known(it))), self.note_of_mounts());
         self.ask_one(index, Wait::WRITING, move |member| {
-            let had = unless_gone(member.read_small(&path))?.unwrap_or_default();
-            let mut all: Mounts = checksummed::decode(FORMAT, &had).unwrap_or_default();
+            // Each unmarked folder was given a mount when a damaged note was read.
+            let mut all = read(member, &path)?.mounts().cloned().unwrap_or_default();
             let is_news = mounts.iter().any(|(label, mount)| all.get(label) != Some(mount));
             all.extend(mounts.clone());
             if is_news && member.probe()? {

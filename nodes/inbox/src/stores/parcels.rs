@@ -10,11 +10,11 @@ use std::time::{Duration, Instant};
 
 use alibi_base::Hash;
 use alibi_protocol::mail::lock::{TRAILER_BYTES, cover_by, lock_of};
-use alibi_protocol::mail::{Failure, Held, Label, SPAN_BYTES};
+use alibi_protocol::mail::{Failure, Held, Kind, Label, SPAN_BYTES, any_parcel_of};
 use alibi_protocol::upload::{Manifest, UploadId};
 use parking_lot::Mutex;
 
-use super::listing::{Known, Lister, Listing, Parcel};
+use super::listing::{Known, Lister, Listing, Parcel, meet};
 use super::stock::are_enough;
 use super::{Member, Stores, Wait};
 use crate::item::Name;
@@ -23,6 +23,8 @@ use crate::item::Name;
 const STRAGGLING: Duration = Duration::from_secs(1);
 /// A store that has overtaken another is read first for this long.
 const FAVOURED_FOR: Duration = Duration::from_secs(30);
+/// A look that ended no longer ago does for a question on which no promise rests.
+const LATELY: Duration = Duration::from_secs(60);
 
 pub struct Parcels {
     stores: Stores,
@@ -38,6 +40,7 @@ type Copies = Vec<(usize, Arc<Parcel>)>;
 
 struct Look {
     begun: Instant,
+    ended: Instant,
     /// Of the stores that were read, in their order.
     listings: Vec<(usize, Arc<Listing>)>,
 }
@@ -78,8 +81,38 @@ impl Parcels {
         (latest.is_some_and(has_it) || has_it(self.look()?)).then_some(()).ok_or(Failure::NoCopy)
     }
 
-    pub fn was_removed(&self, file: UploadId) -> bool {
+    /// The labels that the stores had lately. A desk asks this once for each item of every other bureau.
+    pub fn lately(&self, is_wanted: impl Fn(&Label) -> bool) -> Result<Vec<Label>, Failure> {
+        let latest = self.latest.lock().clone().filter(|look| look.ended.elapsed() < LATELY);
+        Ok(latest.map_or_else(|| self.look(), Ok)?.held().map(|held| held.label).filter(is_wanted).collect())
+    }
+
+    pub fn was_ever_removed(&self, file: UploadId) -> bool {
         self.stores.was_removed(Name::of_file(file))
+    }
+
+    /// Whether a file of which the look shows no copy was removed, each time that it was stored. It may be [`any_parcel_of`] an item.
+    fn was_removed(&self, look: &Look, file: UploadId) -> Result<bool, Failure> {
+        let is_meant = move |it: &Held| it.label.kind == Kind::Item && any_parcel_of(it.label.id) == file;
+        let mut names = Vec::new();
+        for (store, listing) in &look.listings {
+            let (listing, known) = (listing.clone(), self.known.clone());
+            let sift = move |member: &Member| {
+                let mut names = Vec::new();
+                for name in &listing.gone {
+                    let parcel = meet(member, &known, name)
+                        .or_else(|why| if member.is_to_blame(&why) { Ok(None) } else { Err(why) })?;
+                    names.extend(
+                        (name.file() == Some(file) || parcel.is_some_and(|it| is_meant(&it.held)))
+                            .then(|| name.clone()),
+                    );
+                }
+                Ok(names)
+            };
+            names.extend(self.stores.ask_one(*store, Wait::READING, sift).or(Err(Failure::StoresUnread))?);
+        }
+        let is_noted = |name: &Name| look.listings.iter().any(|(_, listing)| listing.removed.contains(name));
+        Ok(if names.is_empty() { self.was_ever_removed(file) } else { names.iter().all(is_noted) })
     }
 
     /// The reader checks a long parcel by its seal. She could not tell a damaged key from one that is not hers, so a
@@ -144,7 +177,14 @@ impl Parcels {
     }
 
     pub fn inspect(&self, file: UploadId) -> Result<(), Failure> {
-        let copies = self.find(file).map_err(|why| if self.was_removed(file) { Failure::Removed } else { why })?;
+        let copies = match self.find(file) {
+            Err(Failure::NoCopy) => {
+                let latest = self.latest.lock().clone();
+                let look = latest.map_or_else(|| self.look(), Ok)?;
+                return Err(if self.was_removed(&look, file)? { Failure::Removed } else { Failure::NoCopy });
+            }
+            copies => copies?,
+        };
         self.stores.ask(Wait::READING, move |index, member| {
             copies.iter().filter(|(store, _)| *store == index).for_each(|(_, parcel)| _ = member.inspect(&parcel.name));
             Ok(())
@@ -182,6 +222,6 @@ impl Parcels {
             return Err(Failure::StoresUnread);
         }
         listings.sort_by_key(|(store, _)| *store);
-        Ok(self.latest.lock().insert(Arc::new(Look { begun, listings })).clone())
+        Ok(self.latest.lock().insert(Arc::new(Look { begun, ended: Instant::now(), listings })).clone())
     }
 }

@@ -78,8 +78,15 @@ impl Stores {
                 }
                 Ok(1)
             }
-            Want::NoteOfRemoval(name) => member.note_removal(name).map(|()| 0),
-            Want::Removal(name) => member.note_removal(name).and_then(|()| member.heed_removal(name)).map(|_| 0),
+            Want::NoteOfRemoval(name) | Want::Removal(name) => {
+                member.note_removal(name)?;
+                if matches!(want, Want::Removal(_)) {
+                    member.heed_removal(name)?;
+                }
+                // It says when that was, and whose parcel.
+                let record = self.last_removal(survey, self.0.len(), name);
+                record.map_or(Ok(()), |record| member.write_dated(name, &record)).map(|()| 0)
+            }
         };
         let tally = Mutex::new((Filled::default(), None));
         let give_all = |wants: Vec<Want>| {
@@ -133,9 +140,9 @@ impl Stores {
 
 /// A source that fails is inspected, so that its copy counts no longer.
 fn copy(name: &Name, from: &Member, to: &Member) -> io::Result<()> {
-    let source = from.read_record(name).and_then(|it| Ok((from.medium.open(&name.path(&it))?, it)));
+    let source = from.read_dated(name).and_then(|it| Ok((from.medium.open(&name.path(&it.manifest))?, it)));
     let source = source.map_err(|why| io::Error::new(ErrorKind::InvalidData, why));
-    let copied = source.and_then(|(source, manifest)| to.put(name, &manifest, source));
+    let copied = source.and_then(|(source, it)| to.put_as_of(name, &it.manifest, it.stored, source));
     if copied.as_ref().is_err_and(|error| error.kind() == ErrorKind::InvalidData) {
         from.inspect(name);
     }

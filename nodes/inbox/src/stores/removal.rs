@@ -2,7 +2,7 @@
 //!
 //! A note of removal may linger in a backup, or on a disk that comes back. So that it can hide no loss, its name is
 //! never confirmed again: a file that is sent again gets [another](Name::again). And a copy that was there before a note goes only
-//! once a majority of the stores has carried that removal out.
+//! once a majority of the stores has carried that removal out, or if it is [older](super::dates) than that.
 
 use std::io;
 use std::path::Path;
@@ -12,6 +12,7 @@ use alibi_protocol::upload::{Manifest, UploadId};
 use anyhow::{Context, ensure};
 
 use super::calls::{Outcomes, Wait};
+use super::dates::{self, Record};
 use super::stock::Standing;
 use super::{Member, Stores};
 use crate::disk::{CHECKED, PARTIAL, SPARE};
@@ -60,11 +61,21 @@ impl Stores {
         // Every store has an item's note before any loses its copy, so a running inbox puts none back. Each item that
         // goes makes room for the next note.
         for name in &names {
-            let [recorded, noted, name] = [(); 3].map(|()| name.clone());
-            let record = self.ask_in_turn(self.all(), Wait::SPAN, move |_, member| member.read_record(&recorded));
-            let manifest = record.map(|(_, manifest)| manifest);
+            let [recorded, noted, deleted, name] = [(); 4].map(|()| name.clone());
+            // One that is damaged does not keep its item from being removed.
+            let records = self.start(self.all(), Wait::SPAN, move |_, member| member.read_dated(&recorded));
+            let record = records.flat_map(|(_, record)| record).max_by_key(|record| record.stored);
+            let manifest = record.clone().map(|record| record.manifest);
             finish(self.start(self.all(), Wait::WRITING, move |_, member| member.note_removal(&noted)))?;
-            finish(self.start(self.all(), Wait::WRITING, move |_, member| delete(member, &name, manifest.as_ref())))?;
+            finish(
+                self.start(self.all(), Wait::WRITING, move |_, member| delete(member, &deleted, manifest.as_ref())),
+            )?;
+            if let Some(record) = record {
+                let record = Record { removed: Some(dates::now().max(record.stored.saturating_add(1))), ..record };
+                // A store that is still full keeps only its note.
+                self.start(self.all(), Wait::WRITING, move |_, member| member.write_dated(&name, &record))
+                    .for_each(drop);
+            }
         }
         Ok(names.len())
     }

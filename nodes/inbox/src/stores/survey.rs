@@ -13,8 +13,8 @@ use crate::roll::Condition;
 /// Time for an item that another inbox is writing to reach the slower stores.
 const SETTLING: Duration = Duration::from_millis(250);
 
-/// Each store's stock, in the stores' order.
-pub struct Survey(pub(super) Vec<io::Result<Stock>>);
+/// Each store's stock, in the stores' order, and the items whose copies were all [found](super::dates) older than a removal.
+pub struct Survey(pub(super) Vec<io::Result<Stock>>, pub(super) BTreeSet<Name>);
 
 /// What a store should be given.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -35,16 +35,17 @@ impl Stores {
     fn survey_of<T>(&self, answers: &[io::Result<T>]) -> Survey {
         let failures =
             Vec::from_iter(answers.iter().map(|it| it.as_ref().err().map(|why| (why.kind(), why.to_string()))));
-        Survey(self.ask(Wait::READING, move |index, member| match failures[index].clone() {
+        let stocks = self.ask(Wait::READING, move |index, member| match failures[index].clone() {
             None => member.take_stock(),
             Some((kind, why)) => Err(io::Error::new(kind, why)),
-        }))
+        });
+        Survey(stocks, BTreeSet::new())
     }
 
     /// A survey in which a blank store that takes no write is unread, since that is how a disk looks that is not mounted.
     pub(super) fn muster(&self) -> Survey {
         let mut survey = self.survey_of(&self.ask(Wait::TRIFLE, |_, member| member.find_mount().and(member.probe())));
-        self.recall_mounts(|index| survey.standing(index) == Some(Standing::Blank));
+        self.recall_mounts(|index| matches!(survey.standing(index), Some(Standing::Blank | Standing::Filling)));
         let blank = self.all().filter(|&index| survey.standing(index) == Some(Standing::Blank));
         for (index, trial) in self.start(blank, Wait::SPAN, |_, member| member.medium.try_writing()) {
             if let Err(error) = trial {
@@ -52,7 +53,7 @@ impl Stores {
                 survey.0[index] = Err(io::Error::new(error.kind(), why));
             }
         }
-        survey
+        self.date_removals(survey, self.0.len())
     }
 
     /// Marks a store that has all that it lacked at a muster of every store. If a majority is read and has nothing, the inbox may be new.
@@ -179,11 +180,12 @@ impl Survey {
         wants
     }
 
-    /// The items whose removal a majority of the first so many stores has carried out. That outranks any copy.
+    /// The items whose removal a majority of the first so many stores has carried out, or that is later than every copy.
+    /// That outranks any copy.
     pub(super) fn removed_by_most(&self, stores: usize) -> BTreeSet<&Name> {
         let stocks = || self.0[..stores].iter().flatten();
         let is_it = |name: &&Name| stocks().filter(|it| it.holding(name) == Holding::Removed).count() > stores / 2;
-        stocks().flat_map(|stock| &stock.removed).filter(is_it).collect()
+        stocks().flat_map(|stock| &stock.removed).filter(is_it).chain(&self.1).collect()
     }
 
     /// What a store lacks, if it is to have the `wanted` items although it notes their removal.

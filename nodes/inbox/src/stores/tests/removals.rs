@@ -1,6 +1,6 @@
 //! A removal outranks every older copy.
 
-use super::Site;
+use super::{Item, Site};
 
 #[test]
 fn no_restore_brings_back_a_removed_item_even_to_stores_that_are_empty() {
@@ -76,13 +76,77 @@ fn known_issue_a_removal_outlasts_the_loss_of_every_store_before_the_next_backup
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_one_of_two_stores_on_an_old_disk_loses_its_copy_of_a_removed_item() {
+fn one_of_two_stores_on_an_old_disk_loses_its_copy_of_a_removed_item() {
     let site = Site::new(2);
     let item = site.file(1).unwrap();
     let image = site.disks[1].0.lock().objects.clone();
     site.remove(&item).unwrap();
     site.disks[1].0.lock().objects = image;
     site.refill();
-    assert!(!site.disks[1].has(&item), "a known issue");
+    assert!(!site.disks[1].has(&item) && !site.misses(&item));
+}
+
+/// Empties the stores, which then take the file again under its first name.
+fn send_again(site: &mut Site, item: &Item) {
+    wipe(site);
+    assert_eq!(site.file(1).unwrap().name, item.name);
+}
+
+fn wipe(site: &mut Site) {
+    site.disks.iter().for_each(|disk| disk.0.lock().objects.clear());
+    site.restart();
+}
+
+#[test]
+fn an_old_disks_note_takes_no_copy_that_was_stored_since() {
+    let mut site = Site::new(2);
+    let item = site.file(1).unwrap();
+    site.remove(&item).unwrap();
+    let image = site.disks[1].0.lock().objects.clone();
+    send_again(&mut site, &item);
+    site.disks[1].0.lock().objects = image;
+    site.refill();
+    assert!(site.disks[0].has(&item));
+}
+
+#[test]
+fn a_backup_remembers_a_removal_that_an_old_disk_has_undone() {
+    let mut site = Site::new(1);
+    let item = site.file(1).unwrap();
+    site.command().back_up().unwrap();
+    let image = site.disks[0].0.lock().objects.clone();
+    site.remove(&item).unwrap();
+    site.command().back_up().unwrap();
+    site.disks[0].0.lock().objects = image;
+    site.command().back_up().unwrap();
+    wipe(&mut site);
+    site.command().restore().unwrap();
+    assert!(!site.disks[0].has(&item) && !site.misses(&item));
+}
+
+#[test]
+fn backups_from_before_and_after_a_removal_and_a_new_sending_are_restored_in_any_order() {
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let mut site = Site::new(3);
+        let back_up = |site: &Site| site.command().back_up().map(|_| site.backup.0.lock().objects.clone()).unwrap();
+        let item = site.file(1).unwrap();
+        let before = back_up(&site);
+        site.remove(&item).unwrap();
+        let removed = back_up(&site);
+        send_again(&mut site, &item);
+        let backups = [before, removed, back_up(&site)];
+        wipe(&mut site);
+        for (step, backup) in order.into_iter().enumerate() {
+            site.backup.0.lock().objects = backups[backup].clone();
+            site.command().restore().unwrap();
+            site.refill();
+            let is_owed = order[..=step].contains(&2);
+            assert!(!is_owed || site.disks.iter().all(|disk| disk.has(&item)), "{order:?}");
+            assert!(order[..=step] != [1, 0] || !site.disks.iter().any(|disk| disk.has(&item)));
+        }
+        site.command().back_up().unwrap();
+        wipe(&mut site);
+        site.command().restore().unwrap();
+        assert!(site.disks.iter().all(|disk| disk.has(&item)), "{order:?}");
+    }
 }

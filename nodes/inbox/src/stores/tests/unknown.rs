@@ -91,7 +91,11 @@ fn a_folder_takes_nothing_while_its_disk_is_not_mounted_even_after_a_restart() {
     fs::remove_dir_all(&second).and_then(|()| fs::create_dir(&second)).unwrap();
     let restarted =
         std::iter::repeat_with(open).take(20).find(|it| it.member(1).medium.mount().unwrap().lock().is_some());
-    for stores in [first, restarted.unwrap()] {
+    let is_note = |path: &std::path::PathBuf| path.to_string_lossy().contains("/mounts-");
+    fs::write(own.read_dir().unwrap().map(|it| it.unwrap().path()).find(is_note).unwrap(), "rot").unwrap();
+    let with_a_damaged_note =
+        std::iter::repeat_with(open).take(20).find(|it| it.member(1).medium.mount().unwrap().lock().is_some());
+    for stores in [with_a_damaged_note.unwrap(), first, restarted.unwrap()] {
         stores.mark_new();
         assert!(store(&stores).is_err_and(|why| why.to_string().contains("no disk is mounted")));
         assert!(stores.muster().0[1].is_err() && second.read_dir().unwrap().count() == 0);
