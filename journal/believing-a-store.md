@@ -28,7 +28,7 @@ A rehearsed restore and a real one under new witnesses have the same keys, the s
 | **Name the owner by its epoch and its witnesses' founding** | Under the same witnesses the old epoch is fenced, so 9 s of silence will do. That wait also protects a real network that still runs 0.9.0, and names no owner. Under other witnesses it takes a day. |
 
 The day is counted on the leader's own steady clock, since a rehearsal of a prune may well run under a changed date.
-A rehearsal still *writes* to the stores that it lists. Refusing that would leave a real network without its archive for a day after its worst disaster. The real shard adopts what it finds there.
+Refusing a rehearsal's *writes* for that day would leave a real network without its archive after its worst disaster. So it [refuses them](bugs/rehearsal-adds-to-real-stores.md) only once it has heard the owner at work.
 
 ## Servers that answer before they sync
 

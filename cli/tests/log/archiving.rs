@@ -105,8 +105,37 @@ async fn a_prune_deletes_nothing_from_a_store_that_the_shard_under_other_witness
     let is_named = |it: &Condition| it.stores[0].trouble.iter().any(|why| why.contains("under other witnesses"));
     room.await_archive("the store to be named", |it| is_named(it) && !ours.exists()).await;
     assert!(theirs.exists());
+    fs::write(&owner, "rot").unwrap();
+    // The stores are listed again every ten seconds.
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    assert!(theirs.exists() && fs::read(&owner).unwrap() == b"rot");
     fs::remove_file(owner).unwrap();
     eventually("the sweep", async || (!theirs.exists()).then_some(())).await.unwrap();
+}
+
+/// The test writes as the real shard's leader would, beside a rehearsal.
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_added_to_a_store_in_which_another_history_is_at_work() {
+    let mut room = Newsroom::start().await;
+    room.save_session(room.reporter("story", never(&["RU"])).await, 2).await;
+    room.rig.set_archive(0, &(room.folders(&["a", "b", "c"]) + "disk_gb = 1e-8")).await.unwrap();
+    room.await_archive("a drop", |it| it.dropped_bytes > 0 && is_whole(it)).await;
+    let theirs = a_chunk_in(&room.rig.path().join("a")).ancestors().nth(3).unwrap().to_owned();
+    eventually("an owner", async || theirs.join("owner").exists().then_some(())).await.unwrap();
+    fs::write(theirs.join("owner"), alibi_base::checksummed::encode(1, &(Some(7_u64), Some(7_u64)))).unwrap();
+    let is_named = |it: &Condition| {
+        fs::write(theirs.join("echo"), rand::random::<[u8; 16]>()).unwrap();
+        it.stores[0].trouble.iter().any(|why| why.contains("in use by another history"))
+    };
+    room.await_archive("the store to be named", is_named).await;
+    let objects = || {
+        let days = theirs.read_dir().unwrap().map(|it| it.unwrap().path()).filter(|it| it.is_dir());
+        days.map(|day| day.read_dir().unwrap().count()).sum::<usize>()
+    };
+    let (before, dropped) = (objects(), room.await_archive("its state", |_| true).await.dropped_bytes);
+    room.save_session(room.reporter("rehearsal", never(&["RU"])).await, 2).await;
+    room.await_archive("another drop", |it| it.dropped_bytes > dropped && it.stores[0].lacking > 0).await;
+    assert_eq!(objects(), before);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -32,6 +32,10 @@ pub(super) struct Found {
     pub echoes: [Option<Mark>; 2],
     /// The last echo that another leader had written, and when it was first read.
     foreign: Option<(Mark, Instant)>,
+    /// Whether another leader has written since this one first looked.
+    pub has_rival: bool,
+    /// Whether it may be another [history](super::owning)'s, and so is given nothing.
+    pub is_anothers: bool,
     pub ground: Option<Ground>,
     /// An earlier store that the same failure would take.
     pub counts_with: Option<usize>,
@@ -56,6 +60,7 @@ impl Found {
         if let Some(new) =
             echo.filter(|it| !self.echoes.contains(&echo) && self.foreign.is_none_or(|(last, _)| last != *it))
         {
+            self.has_rival |= self.echoes[1].is_some() && self.foreign.is_some();
             self.foreign = Some((new, Instant::now()));
         }
         self.foreign.map_or(Duration::MAX, |(_, since)| since.elapsed())
@@ -143,6 +148,9 @@ impl Keeper {
                 "may answer before it syncs, as may every other that works, so the replicas drop nothing: list a folder, or give \
                  `syncs = true` or `settle_s`",
             );
+            let shared = (found.is_anothers && found.has_rival).then_some(
+                "is in use by another history of this shard, so it is given nothing: rehearse on a copy of it",
+            );
             StoreCondition {
                 store: store.label.clone(),
                 trouble: found
@@ -150,6 +158,7 @@ impl Keeper {
                     .as_deref()
                     .or(unseen)
                     .or(found.unswept.as_deref())
+                    .or(shared)
                     .or(unlisted)
                     .or(twin.as_deref())
                     .or(unsynced)

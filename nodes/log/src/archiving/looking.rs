@@ -86,6 +86,11 @@ impl Keeper {
         self.stores_that(|found| found.counts)
     }
 
+    /// Those of them to which this history may add.
+    pub(super) fn own_stores(&self) -> Vec<usize> {
+        self.stores_that(|found| found.counts && !found.is_anothers)
+    }
+
     pub(super) fn stores_that(&self, is_so: fn(&Found) -> bool) -> Vec<usize> {
         self.found.lock().iter().enumerate().filter(|(_, found)| is_so(found)).map(|(store, _)| store).collect()
     }
@@ -107,7 +112,7 @@ impl Keeper {
     /// The stores that count, by a look that begins after this call does.
     pub(super) async fn look(&self) -> anyhow::Result<Vec<usize>> {
         let (_turn, call) = (self.looking.lock().await, ReadMarks(self.catalogue().await?.key.folder));
-        let found = self.found.clone();
+        let (found, history) = (self.found.clone(), self.history());
         let write = move |archive: &Arc<Archive>| {
             let all = Vec::from_iter(0..archive.stores.len());
             let written = archive.at_each(&all, |number, store| {
@@ -116,7 +121,13 @@ impl Keeper {
                 let echo = read_echo(store, call.0)?;
                 found.lock()[number].hear(echo, mark);
                 store.write(&call.0.path(ECHO), mark.into())?;
-                found.lock()[number].echoes = [Some(mark); 2];
+                let (still_for, has_rival) = {
+                    let found = &mut found.lock()[number];
+                    found.echoes = [Some(mark); 2];
+                    (found.overhear(None), found.has_rival)
+                };
+                let is_anothers = history.keeps_out(store, call.0, still_for, has_rival)?;
+                found.lock()[number].is_anothers = is_anothers;
                 io::Result::Ok(mark)
             });
             // A server that is down would pass for one that has no other store's bucket.

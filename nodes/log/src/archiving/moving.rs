@@ -30,7 +30,7 @@ impl Keeper {
 
     /// An object that fails holds up no other.
     pub(super) async fn copy_and_drop(&self) -> anyhow::Result<()> {
-        if self.sound_stores().len() < COPIES {
+        if self.own_stores().len() < COPIES {
             return Ok(());
         }
         sleep(REST_AN_OBJECT * self.catalogue().await?.entries.len() as u32).await;
@@ -68,7 +68,7 @@ impl Keeper {
     }
 
     async fn copy(&self, contents: Contents) -> anyhow::Result<()> {
-        let (filling, key, stores) = (self.log.replica.fillings(), self.catalogue().await?.key, self.sound_stores());
+        let (filling, key, stores) = (self.log.replica.fillings(), self.catalogue().await?.key, self.own_stores());
         let (files, to) = (self.local(|log| log.files().clone())?, stores.clone());
         let (object, mut mended) = self
             .with_archive(move |archive| {

@@ -88,7 +88,7 @@ impl Keeper {
             archive.at_each(&stores, |_, store| store.write(&keyed.chunk_path(chunk), sound.clone()).is_ok())
         };
         let is_taken = self.with_archive(write).await?.contains(&true);
-        Ok(is_taken && (chunk + 1 < chunks.end || !self.mend(&object).await?.is_empty()))
+        Ok(is_taken && (chunk + 1 < chunks.end || !self.mend_in(self.sound_stores(), &object).await?.is_empty()))
     }
 }
 

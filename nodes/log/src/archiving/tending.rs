@@ -30,13 +30,16 @@ const LONGEST_READING_GAP: Duration = Duration::from_secs(60);
 const HANDOVER: Duration = Duration::from_secs(600);
 
 impl Keeper {
-    /// Has every sound store hold an object whole, and returns those that then do.
+    /// Has every sound store of its own hold an object whole, and returns those that then do.
     pub(super) async fn mend(&self, object: &Object) -> anyhow::Result<Vec<usize>> {
+        self.mend_in(self.own_stores(), object).await
+    }
+
+    pub(super) async fn mend_in(&self, stores: Vec<usize>, object: &Object) -> anyhow::Result<Vec<usize>> {
         let (catalogue, id) = (self.catalogue().await?, object.contents.id());
         // It was pruned.
         let Some(custody) = catalogue.entries.get(&id).map(|entry| entry.custody) else { return Ok(Vec::new()) };
-        let (files, stores, keyed) =
-            (self.local(|log| log.files().clone())?, self.sound_stores(), catalogue.keyed(object));
+        let (files, keyed) = (self.local(|log| log.files().clone())?, catalogue.keyed(object));
         let among = stores.clone();
         let mend = move |archive: &Arc<Archive>| {
             let on_disk = Packer::when_needed(&files, &keyed.object, catalogue.key_of(&keyed.object));
@@ -76,7 +79,7 @@ impl Keeper {
     }
 
     pub(super) async fn repair(&self) -> anyhow::Result<()> {
-        let (catalogue, stores, began) = (self.catalogue().await?, self.sound_stores(), Instant::now());
+        let (catalogue, stores, began) = (self.catalogue().await?, self.own_stores(), Instant::now());
         if stores.is_empty() {
             return Ok(());
         }
@@ -188,7 +191,7 @@ impl Keeper {
     /// Each object has its turn by the calendar, so a new leader goes on where the last one stopped.
     pub(super) async fn read_through(&self) -> anyhow::Result<()> {
         let (period, mut since) = (self.settings.check_time(), wall().saturating_sub(HANDOVER));
-        while !self.sound_stores().is_empty() {
+        while !self.own_stores().is_empty() {
             let (catalogue, now) = (self.catalogue().await?, wall());
             for entry in catalogue.entries.values() {
                 if has_turn(entry.object.hash, period, since..now) {
