@@ -9,15 +9,25 @@ use alibi_directory::vouching;
 use alibi_records::in_force;
 use alibi_records::succession::Succession;
 use alibi_records::vouched::{Mark, Vouched};
+use alibi_rpc::GetRelease;
 use alibi_witness::Topic;
 use anyhow::Context;
 use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
 
+use crate::keys::ASK_TIME;
 use crate::{Folder, Session};
 
 /// The list that a change of keys has closed, until `network.toml` has those keys.
 const CLOSED: &str = "keys/vouched.next";
+/// Names who may have signed an earlier list, for which no replica of the directory could be asked.
+const OWED: &str = "keys/vouched.owed";
 const WITNESS_TIME: Duration = Duration::from_secs(20);
+
+#[derive(Serialize, Deserialize)]
+struct Owed {
+    signers: Vec<PublicKey>,
+}
 
 impl Session {
     /// That of the last change, which another copy of the folder may have made. `successions` lead to that.
@@ -25,12 +35,35 @@ impl Session {
         let network = &self.folder.network;
         let mut list = Vouched::read(&self.folder.vouched_path(), &network.operator_keys)?.unwrap_or_default();
         let signers = network.following(successions).operator_keys.split_off(network.operator_keys.len() - 1);
-        if network.operator_keys.len() + signers.len() > 2
-            && let Some((_, handed)) = vouching::fetch(&self.node, &network.directory_peers(), &signers).await
-        {
-            list.join(handed);
+        if network.operator_keys.len() + signers.len() > 2 {
+            let mut owed = self.folder.owed_vouched()?.unwrap_or_default();
+            let has_last = Vouched::read(&self.folder.vouched_path(), &signers[signers.len() - 1..])?.is_some();
+            owed.extend(signers);
+            match self.handed_vouched(&owed).await {
+                Some(handed) => list.join(handed),
+                None if has_last => {}
+                None => files::write_toml(&self.folder.home().path().join(OWED), &Owed { signers: owed })?,
+            }
         }
         Ok(list)
+    }
+
+    /// The directory's list. It is empty if every replica answers, and has none by these signers.
+    async fn handed_vouched(&self, signers: &[PublicKey]) -> Option<Vouched> {
+        let replicas = self.folder.network.directory_peers();
+        let answers = join_all(replicas.iter().map(|replica| self.node.call(*replica, &GetRelease, ASK_TIME))).await;
+        let handed = vouching::fetch(&self.node, &replicas, signers).await.map(|(_, list)| list);
+        handed.or_else(|| answers.iter().all(Result::is_ok).then(Vouched::default))
+    }
+
+    /// Adds the earlier list that a change of keys had to go without.
+    async fn complete_vouched(&self) -> anyhow::Result<()> {
+        let Some(signers) = self.folder.owed_vouched()? else { return Ok(()) };
+        let Some(mut list) = self.handed_vouched(&signers).await else { return Ok(()) };
+        let (path, home) = (self.folder.vouched_path(), self.folder.home());
+        list.join(Vouched::read(&path, &self.folder.network.operator_keys)?.unwrap_or_default());
+        files::write_durably(&path, &list.sign(&home.identity()?)).with_context(|| path.display().to_string())?;
+        Ok(fs::remove_file(home.path().join(OWED))?)
     }
 
     /// What the witnesses have noted of the keys in force. Whoever has a retired one may have noted anything of that since.
@@ -43,6 +76,7 @@ impl Session {
 
     /// Gives the directory's replicas the list, for editors. One that is down gets it with its home's other files.
     pub(crate) async fn hand_over_vouched(&self) -> anyhow::Result<()> {
+        self.complete_vouched().await?;
         if let Some(file) = self.folder.vouched_file()? {
             let replicas = self.folder.network.directory_peers();
             join_all(replicas.into_iter().map(|replica| vouching::give(&self.node, replica, &file))).await;
@@ -80,7 +114,16 @@ impl Folder {
         Ok(())
     }
 
+    fn owed_vouched(&self) -> anyhow::Result<Option<Vec<PublicKey>>> {
+        let path = self.home().path().join(OWED);
+        Ok(path.try_exists()?.then(|| files::read_toml::<Owed>(&path)).transpose()?.map(|it| it.signers))
+    }
+
+    /// A list that lacks the earlier one must not be copied over that.
     pub(crate) fn furnish_vouched(&self, home: &Home) -> anyhow::Result<()> {
+        if self.owed_vouched()?.is_some() {
+            return Ok(());
+        }
         let write = |file: Vec<u8>| files::write_durably(&Vouched::path_beside(&home.network_path()), &file);
         self.vouched_file()?.map_or(Ok(()), write).with_context(|| home.path().display().to_string())
     }

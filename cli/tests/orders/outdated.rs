@@ -158,6 +158,41 @@ fn an_older_copy_takes_over_after_the_folder_was_lost_but_only_on_hosts_that_get
 }
 
 #[test]
+fn a_take_over_while_the_directory_is_down_keeps_what_the_lost_folder_vouched_for() {
+    use alibi_records::vouched::Vouched;
+    let mut network = Network::start();
+    let copy = network.copy_folder();
+    network.add_editor("eve");
+    network.say("audit --home eve --story harbour");
+    network.say("admin change-keys").ok();
+    let list_in = |folder: std::path::PathBuf| {
+        let keys = alibi_records::Network::of(&Home::new(&folder)).unwrap().operator_keys;
+        Vouched::read(&folder.join(Vouched::FILE), &keys[keys.len() - 1..]).unwrap().unwrap()
+    };
+    let earlier = list_in(network.path(FOLDER));
+    assert_ne!(earlier, Vouched::default());
+    fs::copy(network.path(FOLDER).join("network.toml"), network.path(copy).join("network.toml")).unwrap();
+    network.kill_replicas();
+    network.say(&format!("admin change-keys --only-spares --home {copy}")).ok();
+
+    let replicas =
+        DIRECTORY_PORTS.map(|it| format!("directory-{it}")).into_iter().chain(LOG_PORTS.map(|it| format!("log-{it}")));
+    for name in replicas {
+        let new = network.path(copy).join(format!("hosts/{}/{name}", network.ip));
+        for file in ["network.toml", Vouched::FILE].into_iter().filter(|file| new.join(file).exists()) {
+            fs::copy(new.join(file), network.home_of(&name).join(file)).unwrap();
+        }
+        network.start_node(&name);
+    }
+    eventually("it obeys", || network.say(&format!("status --home {copy}")).out.find("sign-editors").ok_or(()));
+    network.say(&format!("admin sign-editors --home {copy}")).ok();
+    let list = list_in(network.path(copy));
+    let mut both = list.clone();
+    both.join(earlier);
+    assert_eq!(both, list);
+}
+
+#[test]
 fn no_node_obeys_a_retired_key_and_all_obey_the_new_one_before_they_have_the_new_file() {
     let network = Network::start();
     let (copy, old) = (network.copy_folder(), Home::new(network.path(FOLDER)).identity().unwrap());
