@@ -15,6 +15,7 @@ use crate::folder::Folder;
 use crate::marks::unless_gone;
 
 pub const NAMELESS_ASIDE: &str = "outdated-certificate-without-name";
+const NAMELESS_FAILED: &str = "failed-certificate-without-name";
 
 /// A certificate that holds.
 pub struct Kept {
@@ -66,15 +67,17 @@ pub async fn replace(folder: &Folder, old: Option<&Kept>, new: Option<Certificat
     spawn_blocking(write).await?.map(|()| new)
 }
 
-/// Sets aside the certificate without a name, if it counts too few attempts.
+/// Sets aside the certificate without a name, if it counts too few attempts, or does not hold and so may.
 pub fn outdate_nameless(folder: &Folder, is_outdated: impl Fn(&Word) -> bool) -> anyhow::Result<()> {
     let path = folder.path.join(crate::nameless::FILE);
     let outdate = || {
-        let certificate = Certificate::read(&unless_gone(fs::read(&path))?).ok().flatten();
-        match certificate.and_then(|it| Kept::of(it, folder)).filter(|kept| is_outdated(&kept.word)) {
-            Some(_) => copy_aside(&path, NAMELESS_ASIDE).and_then(|()| fs::remove_file(&path)),
-            None => Ok(()),
-        }
+        let Some(bytes) = unless_gone(fs::read(&path).map(Some))? else { return Ok(()) };
+        let name = match Certificate::read(&bytes).ok().flatten().and_then(|it| Kept::of(it, folder)) {
+            Some(kept) if is_outdated(&kept.word) => NAMELESS_ASIDE,
+            Some(_) => return Ok(()),
+            None => NAMELESS_FAILED,
+        };
+        copy_aside(&path, name).and_then(|()| fs::remove_file(&path))
     };
     outdate().with_context(|| path.display().to_string())
 }

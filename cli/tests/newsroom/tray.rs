@@ -165,6 +165,28 @@ fn a_removed_item_stays_away_although_its_bureau_has_it_and_a_double_click_remov
 }
 
 #[test]
+fn what_her_disk_cannot_read_is_not_taken_for_absent() {
+    let room = Newsroom::start();
+    let item = room.seal("--message crane");
+    room.tend_outbox();
+    let folder = room.path(&format!("edna/items/{item}"));
+    let [nameless, failed] = ["", "failed-"].map(|it| folder.join(format!("{it}certificate-without-name.json")));
+    room.fetch_to_tray("edna");
+    fs::write(&nameless, "rot").unwrap();
+    room.fetch_to_tray("edna");
+    assert!(!nameless.exists() && fs::read(failed).unwrap() == b"rot");
+
+    for path in [alibi_parcel::MESSAGE, "certificate.json"].map(|name| folder.join(name)) {
+        fs::remove_file(&path).ok();
+        fs::create_dir(path).unwrap();
+    }
+    let found = room.run("desk list --json --home edna crane");
+    let row = &serde_json::from_str::<Value>(&found.out).unwrap()["items"][0];
+    assert!(row["preview"].as_str().unwrap().contains("cannot be read"), "{row}");
+    assert!(row["flaw"].as_str().unwrap().contains("certificate.json"), "{row}");
+}
+
+#[test]
 fn other_editors_see_who_has_answered_but_not_what_and_a_letter_of_her_own_answers_nothing() {
     let mut room = Newsroom::start();
     room.add_editor("nina", STORY);

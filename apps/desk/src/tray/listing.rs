@@ -1,14 +1,16 @@
 //! The list of her items, some at a time.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs;
 use std::sync::Arc;
 
 use alibi_parcel::MESSAGE;
 use alibi_protocol::mail::ItemId;
+use alibi_records::item::Listed;
 use alibi_records::receipts::story_key;
 use alibi_text::{caseless, fold};
-use alibi_verify::Listing;
+use anyhow::Context;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +19,7 @@ use super::words::Sought;
 use super::{Entry, Look, Tray, Written, sender_of, senders_meant};
 use crate::Fetched;
 use crate::folder::Folder;
+use crate::marks::unless_gone;
 
 #[derive(Debug, Clone, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -102,6 +105,13 @@ impl Look {
     }
 }
 
+/// An item's message and files, whoever has changed them. It fails only if her disk does.
+fn as_it_lies(folder: &Folder) -> anyhow::Result<(String, Vec<Listed>)> {
+    let path = folder.path.join(MESSAGE);
+    let message = unless_gone(fs::read(&path)).with_context(|| path.display().to_string())?;
+    Ok((String::from_utf8_lossy(&message).into(), folder.listing()?.map_or(Vec::new(), |it| it.files)))
+}
+
 impl Tray {
     pub fn list(&self, query: &Query) -> anyhow::Result<Rows> {
         let (look, sought) = (self.look()?, Sought::new(&query.words));
@@ -145,23 +155,20 @@ impl Tray {
     }
 
     /// It takes the files as they lie, since it shows nothing of them. It remembers them only as they were sent.
+    /// What cannot be read may have the words, so it matches.
     fn has(&self, look: &Look, Entry { item, text, .. }: &Entry, sought: &Sought) -> bool {
+        let is_unread = Cell::new(false);
         let read = || {
             let folder = Folder::new(&look.desk, &self.out, item.id);
             let signed = folder.listed().and_then(|files| Ok((super::opening::message(&folder, &files)?, files)));
             let is_lasting = signed.is_ok();
-            let (message, files) = signed.unwrap_or_else(|_| {
-                let message = fs::read(folder.path.join(MESSAGE)).unwrap_or_default();
-                (
-                    String::from_utf8_lossy(&message).into(),
-                    Listing::read(&folder.path).map_or(Vec::new(), |it| it.files),
-                )
-            });
+            let (message, files) =
+                signed.or_else(|_| as_it_lies(&folder)).inspect_err(|_| is_unread.set(true)).unwrap_or_default();
             let names = Vec::from_iter(files.iter().skip(1).map(|file| name_of(&file.path))).join(" ");
             (format!("{message} {names} {} {}", item.sender, item.story), is_lasting)
         };
         let in_reply = |lacking: Sought, reply: &Arc<Written>| {
-            let read = || match reply.kept.words() {
+            let read = || match reply.kept.words().inspect_err(|_| is_unread.set(true)) {
                 Ok(Some(words)) => (words.message, true),
                 // Neither is remembered, so the next search reads again.
                 Ok(None) | Err(_) => Default::default(),
@@ -170,20 +177,24 @@ impl Tray {
             // Another program may have destroyed the words since they were read.
             if rest != lacking && !reply.kept.has_words() { lacking } else { rest }
         };
-        look.replies_to(item.id).fold(sought.not_of(item.id).not_in(text, read), in_reply).is_empty()
+        look.replies_to(item.id).fold(sought.not_of(item.id).not_in(text, read), in_reply).is_empty() || is_unread.get()
     }
 
     pub(super) fn row(&self, look: &Look, entry @ Entry { item, .. }: &Entry, sought: &Sought) -> Row {
         let (id, folder) = (item.id, Folder::new(&look.desk, &self.out, item.id));
-        let listed = folder.listed().unwrap_or_default();
-        let mut text = super::opening::message(&folder, &listed).unwrap_or_default();
+        let (listed, is_listed) = folder.listed().map_or((Vec::new(), false), |listed| (listed, true));
+        let signed = super::opening::message(&folder, &listed).ok().filter(|_| is_listed);
+        // What has been changed is not shown.
+        let flaw = || as_it_lies(&folder).err().map(|why| format!("It cannot be read: {why:#}"));
+        let mut text = signed.or_else(flaw).unwrap_or_default();
         if text.trim().is_empty() {
             text = Vec::from_iter(listed.iter().skip(1).map(|file| name_of(&file.path))).join(", ");
         }
         let signs = look.marks.signs.get(&id).into_iter().flatten();
         let mut answered_by = Vec::from_iter(signs.map(|shelf| look.desk.signer(id, *shelf)));
         answered_by.sort();
-        let facts = folder.certificate().map(|_| folder.certified(|_, facts| facts));
+        let facts =
+            folder.read_certificate().transpose().map(|read| read.and_then(|_| folder.certified(|_, facts| facts)));
         Row {
             fetched: Fetched::new(item.clone(), folder, false, facts),
             preview: sought.preview(&text),

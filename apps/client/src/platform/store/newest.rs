@@ -24,7 +24,11 @@ pub fn read(folder: &Path) -> io::Result<u64> {
 pub fn note(folder: &Path, newest: u64) -> io::Result<()> {
     system::ensure_private_folder(folder)?;
     std::fs::File::create(folder.join(newest.to_string()))?;
-    // Another program may be removing the same ones.
-    notes(folder)?.into_iter().filter(|(number, _)| *number < newest).for_each(|(_, it)| _ = std::fs::remove_file(it));
+    for (_, older) in notes(folder)?.into_iter().filter(|(number, _)| *number < newest) {
+        // Another program may be removing the same one. One that stays does no harm, since the highest counts.
+        if let Some(why) = std::fs::remove_file(&older).err().filter(|why| why.kind() != io::ErrorKind::NotFound) {
+            tracing::warn!("cannot remove {}: {why}", older.display());
+        }
+    }
     Ok(())
 }
