@@ -1,7 +1,6 @@
 //! Getting each item's certificate from the log.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use alibi_log::calls::{Latest, Refusal};
@@ -13,16 +12,15 @@ use alibi_records::footing::Footing;
 use alibi_records::receipts::{Checkpoint, Day, ItemMark};
 use alibi_records::word::Word;
 use alibi_verify::{Certificate, Listing};
-use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::folder::Folder;
 use crate::memory::Memory;
+use crate::patience::{ANSWER_TIME, Patience};
 use crate::renewing::{Kept, outdate_nameless, replace};
 
-const ANSWER_TIME: Duration = Duration::from_secs(30);
 /// A replica may make a cosigner two offers, of 10 s each, and commits one between them.
 const CHECKPOINT_TIME: Duration = Duration::from_secs(30);
 /// An item can be fetched a moment before its sender's last receipts are saved.
@@ -35,8 +33,7 @@ pub struct Certifier<'a> {
     shards: &'a Shards,
     network: &'a Network,
     memory: &'a Memory,
-    /// No other item then waits for the log.
-    has_failed: AtomicBool,
+    patience: Patience,
     /// Every item was stored before this, so all share one wait for their last receipts, and one check that the log is whole.
     begun: Instant,
     /// Each shard's checkpoint that a cosigner has signed. All items share them, since each was opened before they were read.
@@ -46,7 +43,7 @@ pub struct Certifier<'a> {
 impl<'a> Certifier<'a> {
     /// The bureaus had listed their items when it was `begun`. The earlier that is, the surer it is that one check serves all.
     pub fn new(shards: &'a Shards, network: &'a Network, memory: &'a Memory, begun: Instant) -> Self {
-        Self { shards, network, memory, has_failed: AtomicBool::new(false), begun, cosigned: OnceCell::new() }
+        Self { shards, network, memory, patience: Patience::default(), begun, cosigned: OnceCell::new() }
     }
 
     /// Asks about an item that is still coming, so that the log makes its check meanwhile. The answer is not used.
@@ -70,8 +67,7 @@ impl<'a> Certifier<'a> {
         let patience = if kept.is_none() { self.begun + CLOSING_TIME } else { Instant::now() };
         while kept.as_ref().is_none_or(|kept| kept.is_retired || !kept.word.is_final())
             && let Some(listing) = folder.listing()?
-            && let Some((certificate, word)) =
-                self.ask(listing, folder, false).await.inspect_err(|_| self.has_failed.store(true, Relaxed))?
+            && let Some((certificate, word)) = self.ask(listing, folder, false).await?
         {
             let is_bettered = |kept: &Kept| {
                 let is_retired = folder.check(&certificate).is_ok_and(|it| it.is_by_retired_key);
@@ -107,12 +103,11 @@ impl<'a> Certifier<'a> {
         folder: &Folder,
         is_nameless: bool,
     ) -> anyhow::Result<Option<(Certificate, Word)>> {
-        ensure!(!self.has_failed.load(Relaxed), "the log did not answer for another item");
         let (client, item, first_day) =
             (listing.statement.sender, listing.statement.item, listing.statement.first_day());
         let sessions_seen = self.memory.sessions_seen(ItemMark::new(&client, item));
-        let call = Vouch { client, item, first_day, age: self.begun.elapsed(), sessions_seen, is_nameless };
-        let signed = match timeout(ANSWER_TIME, self.shards.vouch(call)).await.ok().context("the log did not answer")? {
+        let call = || Vouch { client, item, first_day, age: self.begun.elapsed(), sessions_seen, is_nameless };
+        let signed = match self.patience.ask(|| self.shards.vouch(call())).await? {
             // Its sender gave its sessions another story.
             Err(why) if why.is::<Refusal>() => None,
             signed => signed?,

@@ -20,6 +20,7 @@ mod memory;
 mod mending;
 mod missing;
 mod nameless;
+mod patience;
 mod remote;
 mod renewing;
 mod reply;

@@ -3,10 +3,9 @@
 //! Unasked, she gives a key only to the spare that she made, and to an editor to whom the sender sealed the item. The
 //! operator can enrol any key, and must not get her earlier items by that.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use alibi_base::PublicKey;
 use alibi_directory::desk::{GetKeepers, GetKeyholders};
@@ -18,7 +17,7 @@ use alibi_records::keyholders::Keepers;
 use alibi_records::receipts::story_key;
 use anyhow::Context;
 use serde::Serialize;
-use tokio::sync::Mutex;
+use tokio::sync::OnceCell;
 use tokio::task::spawn_blocking;
 
 use crate::desk::DIRECTORY_TIME;
@@ -62,14 +61,14 @@ enum Whom {
     All,
 }
 
-type Told = Result<Option<Arc<Keepers>>, alibi_directory::Error>;
+type Told = Arc<OnceCell<Result<Option<Arc<Keepers>>, alibi_directory::Error>>>;
 
 pub struct Mender<'a> {
     desk: &'a Desk,
     shards: &'a Shards,
     spare: Moved,
     keepers: Mutex<BTreeMap<(String, Whom), Told>>,
-    shared: std::sync::Mutex<BTreeMap<PublicKey, [u8; 32]>>,
+    shared: Mutex<BTreeMap<PublicKey, [u8; 32]>>,
 }
 
 impl<'a> Mender<'a> {
@@ -175,10 +174,12 @@ impl<'a> Mender<'a> {
         Ok(spawn_blocking(read).await??.into_cover().recipients)
     }
 
-    /// An answer is kept, and so is a failure, which no other item then waits for.
+    /// An answer is kept, and so is a failure, which no other item of the story then waits for. Stories are asked
+    /// about side by side.
     async fn keepers(&self, story: &str, whom: Whom) -> anyhow::Result<Arc<Keepers>> {
-        let (mut known, directory) = (self.keepers.lock().await, &self.shards.directory);
-        let ask = async {
+        let known = self.keepers.lock().expect("no holder panics").entry((story.into(), whom)).or_default().clone();
+        let directory = &self.shards.directory;
+        let ask = async || {
             if whom == Whom::Present
                 && let Some(holders) = directory.call_any(&GetKeyholders(story.into()), DIRECTORY_TIME).await?
             {
@@ -186,10 +187,7 @@ impl<'a> Mender<'a> {
             }
             Ok(directory.call_any(&GetKeepers(story.into()), DIRECTORY_TIME).await?.map(Arc::new))
         };
-        let told = match known.entry((story.into(), whom)) {
-            Entry::Occupied(told) => told.get().clone(),
-            Entry::Vacant(place) => place.insert(ask.await).clone(),
-        };
+        let told = known.get_or_init(ask).await.clone();
         told.context("cannot read the directory")?.context("you no longer have its story")
     }
 }

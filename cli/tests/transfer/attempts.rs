@@ -131,10 +131,17 @@ fn a_shard_that_is_down_leaves_a_files_verdict_open_until_it_is_back() {
 
     add_shard(network);
     let first_shard = kill_all(network, "log-710");
-    assert!(has_a_gap(send(network, REPORTER, "note", &[])).is_null());
-    assert!(has_a_gap(send(network, REPORTER, "new", &[])).is_null(), "her home may have forgotten an attempt");
+    // Each waits for minutes.
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert!(has_a_gap(send(network, REPORTER, "note", &[])).is_null()));
+        assert!(has_a_gap(send(network, REPORTER, "new", &[])).is_null(), "her home may have forgotten an attempt");
+    });
 
+    let late = Running::start(network, &["send-file", "new", "--json", "--home", "bo"]);
+    std::thread::sleep(Duration::from_secs(35));
     first_shard.iter().for_each(|name| network.start_node(name));
+    let told = late.wait().out;
+    assert!(told.contains(r#""content":"proved""#), "{told}");
     network.await_status("saves to 2 of 2 shards");
     let (code, told) = send(network, REPORTER, "note", &[]);
     assert!(told["earlier"]["sessions"] == 2 && told["bytes"]["unknown"] == 0, "{told}");

@@ -204,8 +204,18 @@ impl Reading {
         size: u64,
         work: impl FnOnce(&mut View) -> Result<T, ReadError> + Send + 'static,
     ) -> Reply<T> {
+        self.with_view_among(&self.turns, size, work).await
+    }
+
+    /// The same for work that has `turns` of its own.
+    pub(crate) async fn with_view_among<T: Send + 'static>(
+        &self,
+        turns: &Arc<Semaphore>,
+        size: u64,
+        work: impl FnOnce(&mut View) -> Result<T, ReadError> + Send + 'static,
+    ) -> Reply<T> {
         self.in_service()?;
-        let turn = self.replica.unless_reads_hang(self.turns.clone().acquire_owned()).await?;
+        let turn = self.replica.unless_reads_hang(turns.clone().acquire_owned()).await?;
         let view = |log: &Log| (log.tree().size >= size).then(|| (log.view(self.dictionaries()), log.ledger().clone()));
         let view = match self.replica.local(view)? {
             Some(view) => Some(view),

@@ -275,7 +275,9 @@ impl Upload {
     /// those that a copy of her home made meanwhile, and before the line is closed. `None` if no answer comes.
     pub async fn earlier(&self, line: &Line) -> Option<Earlier> {
         let asked = (!self.is_first || self.record.is_some()).then_some((self.tag, self.first_day));
-        let (findings, own) = timeout(LOG_PATIENCE, line.client().inquire(asked)).await.ok()??;
+        // An outbox asks again by itself. Nothing does for a file, so its verdict waits out as long an outage as its pieces do.
+        let patience = if self.record.is_some() { PATIENCE } else { LOG_PATIENCE };
+        let (findings, own) = timeout(patience, line.client().inquire(asked)).await.ok()??;
         let none = Grounds { anchors: Some(Default::default()), last_day: Day(0), speed: Speed::AtAnySpeed };
         // If neither her home, the inbox nor the log has a trace of another attempt, the log's doubts are about none.
         let found = findings.item.filter(|(_, attempts, _)| !self.is_first || attempts.sessions > 0);

@@ -37,14 +37,13 @@ impl Finder {
             return Ok(Err(Refusal::OutOfRange));
         }
         for offset in items::reads(&files).into_iter().rev() {
-            let (files, mark) = (files.clone(), ItemMark::new(&client, item));
-            let rows = self.step(size, move |_| Ok(items::find(&files, mark, offset)?)).await?;
-            for (segment, session) in rows.into_iter().rev().filter(|(segment, _)| *segment < size) {
+            let rows = self.rows(size, files.clone(), ItemMark::new(&client, item), offset).await?;
+            for (segment, is_away, session) in rows.into_iter().rev() {
                 let locate = move |view: &mut View| match view.locate(segment, [session].into(), size) {
                     Err(ReadError::Pruned(_)) => Ok(None),
                     other => other,
                 };
-                if let Some(located) = self.step(size, locate).await? {
+                if let Some(located) = self.step(size, is_away, locate).await? {
                     return Ok(Ok(scope.matcher().takes_story(located.story()).then_some(located)));
                 }
             }

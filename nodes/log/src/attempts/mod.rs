@@ -17,7 +17,7 @@ use std::sync::Arc;
 use alibi_base::PublicKey;
 use alibi_records::receipts::tree::TreeHead;
 use alibi_records::receipts::{ItemMark, ItemTag, SessionId};
-use alibi_replica::Unavailable;
+use alibi_replica::{Files, Unavailable};
 use alibi_rpc::Call;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -31,6 +31,8 @@ use crate::calls::{Refusal, Reply};
 use crate::reading::Reading;
 use crate::store::items;
 use crate::store::{ReadError, View};
+
+const ARCHIVED_AT_ONCE: usize = 16;
 
 /// From an endpoint or another shard to any replica: what has this shard saved, before this call, of a client's sessions for an item?
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -49,15 +51,18 @@ impl Call for FindAttempts {
 
 /// All questions together use one thread, for one read of `items` or one segment at a time, and in turn. So none can
 /// hold up writes, audits, or another reporter's question for more than such a step.
+///
+/// A step in the archive is nearly all waiting, for several reads in a row, so those go side by side.
 #[derive(Clone)]
 pub struct Finder {
     log: Arc<Reading>,
     turn: Arc<Semaphore>,
+    archived: Arc<Semaphore>,
 }
 
 impl Finder {
     pub fn new(log: Arc<Reading>) -> Self {
-        Self { log, turn: Semaphore::new(1).into() }
+        Self { log, turn: Semaphore::new(1).into(), archived: Semaphore::new(ARCHIVED_AT_ONCE).into() }
     }
 
     pub async fn find(self, FindAttempts { client, item, whole }: FindAttempts) -> Reply<Trace> {
@@ -66,25 +71,45 @@ impl Finder {
             return Ok(Err(Refusal::OutOfRange));
         };
         let (files, mark) = (self.log.replica.local(|log| log.files().clone())?, ItemMark::new(&client, item));
-        let (mut trace, mut segments) = (Trace::default(), BTreeMap::<u64, BTreeSet<SessionId>>::new());
+        let (mut trace, mut segments) = (Trace::default(), BTreeMap::<u64, (bool, BTreeSet<SessionId>)>::new());
         for offset in items::reads(&files) {
-            let files = files.clone();
-            let rows = self.step(size, move |_| Ok(items::find(&files, mark, offset)?)).await?;
-            for (segment, session) in rows.into_iter().filter(|(segment, _)| *segment < size) {
-                segments.entry(segment).or_default().insert(session);
+            for (segment, is_away, session) in self.rows(size, files.clone(), mark, offset).await? {
+                let (was_away, sessions) = segments.entry(segment).or_default();
+                *was_away = is_away;
+                sessions.insert(session);
             }
         }
-        for (segment, sessions) in segments {
-            trace = self.step(size, move |view| trace.follow(view, segment, sessions).map(|()| trace)).await?;
+        for (segment, (is_away, sessions)) in segments {
+            let follow = move |view: &mut View| trace.follow(view, segment, sessions).map(|()| trace);
+            trace = self.step(size, is_away, follow).await?;
         }
         Ok(Ok(trace))
+    }
+
+    /// The item's sessions in one read of `items`, each after its segment, and whether that is in the archive.
+    async fn rows(
+        &self,
+        size: u64,
+        files: Files,
+        mark: ItemMark,
+        offset: u64,
+    ) -> Result<Vec<(u64, bool, SessionId)>, Unavailable> {
+        let find = move |view: &mut View| {
+            let rows = items::find(&files, mark, offset)?.into_iter().filter(|(segment, _)| *segment < size);
+            Ok(Vec::from_iter(rows.map(|(segment, session)| (segment, view.is_away(segment), session))))
+        };
+        self.step(size, false, find).await
     }
 
     async fn step<T: Send + 'static>(
         &self,
         size: u64,
+        is_away: bool,
         work: impl FnOnce(&mut View) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Unavailable> {
+        if is_away {
+            return self.log.with_view_among(&self.archived, size, work).await?.or(Err(Unavailable::CatchingUp));
+        }
         let turn = self.turn.clone().acquire_owned().await;
         self.log.with_view(size, move |view| (work(view), turn).0).await?.or(Err(Unavailable::CatchingUp))
     }

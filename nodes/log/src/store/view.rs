@@ -148,6 +148,11 @@ impl View {
         }
     }
 
+    /// Whether the segment with this leaf is read from the archive.
+    pub fn is_away(&self, leaf: u64) -> bool {
+        self.segment_of(leaf).is_ok_and(|segment| self.files.is_away(&segment.runs_file()))
+    }
+
     /// For a leaf between two, it is the later.
     fn segment_of(&self, leaf: u64) -> Result<&Segment, ReadError> {
         self.segments.get(self.segments.partition_point(|segment| segment.end() <= leaf)).ok_or(ReadError::OutOfRange)
