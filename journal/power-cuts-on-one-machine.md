@@ -26,10 +26,14 @@ The operator had to give 6 holds, 5 releases, 7 prunes and 3 backups again.
 | 98 holds, 96 releases and 42 prunes | In each reading just the holds that stood, and no pruned receipt |
 | 20 changes of witnesses | Her folder had each, and the last set served |
 
-**The check failed all the same, in two ways.** Neither is a loss or a false verdict. Both are open, and the run was not repeated.
+**The check failed all the same, in two ways.** Neither is a loss or a false verdict. Both have since been worked on, for [the files](bugs/short-outage-leaves-file-not-known.md) and for [the desk](bugs/desk-far-behind.md).
 
 - Four files were stored with their content NOT KNOWN, since the log or the witnesses did not answer in time. A first attempt now needs that answer, and gives up on it after about half a minute. The same command asks again.
 - The new desk's one fetch took a quarter of an hour. The log failed to answer for one item, and the desk then left 2,091 certificates to its next fetch. So only 55 were verified.
-  The machine's load may be the cause, or the write to the witnesses that each certificate now takes. That was not traced.
 
-Not shown: a power loss of the S3 servers, and a restore from a backup that was cut short. The check is not in CI, since it fails.
+## The second run
+
+It had those fixes, and the same seed and settings. **It gave no verdict.** At a load of 200 to 370 it had made 8 of its 28 cuts after eight minutes, and was stopped, since the machine was needed.
+None of its 422 commands had ended NOT KNOWN. The check has yet to pass.
+
+Not shown: a power loss of the S3 servers, and a restore from a backup that was cut short. The check is not in CI, since it has not passed.
