@@ -5,7 +5,7 @@ use alibi_records::receipts::Link;
 
 use super::state::Core;
 use crate::routing::chooser::Ending;
-use crate::routing::circuit::{Proving, Role};
+use crate::routing::circuit::{Circuit, Proving, Role};
 use crate::routing::progress::Activity;
 use crate::routing::standby;
 use crate::turn::{Turn, time};
@@ -94,6 +94,16 @@ impl Core {
         let proving = circuit.proving.iter().filter(|_| circuit.link() != Link::Tcp);
         let replies = proving.flat_map(|it| it.flights.values()).filter_map(|it| it.left.as_ref()?.owed.replied());
         self.counts.awaits_verdicts(&circuit.relays, replies)
+    }
+
+    /// Whether this circuit has all the relays of one in trouble, whose unfinished round trips may yet stop them both.
+    pub(super) fn may_be_stopped_with_another(&self, circuit: &Circuit) -> bool {
+        let in_trouble = self.circuits.iter().filter(|it| it.id() != circuit.id() && it.has_flights());
+        in_trouble.filter(|it| !it.health.is_fit() || it.is_watched()).any(|other| {
+            let left = other.proving.iter().flat_map(|it| it.flights.values()).filter_map(|it| it.left.as_ref());
+            other.relays.iter().all(|relay| circuit.relays.contains(relay))
+                && !self.counts.has_room_for(&other.relays, left.filter(|it| !it.owed.is_counted()).count())
+        })
     }
 
     /// Takes word that payload has left. An earlier event of the same turn may have stopped its circuit.

@@ -149,6 +149,7 @@ impl Core {
     pub(super) fn clearance(&self, circuit: &Circuit, now: Stamp) -> Option<Clearance> {
         let proving = circuit.proving.as_ref().filter(|_| circuit.health.is_fit())?;
         let (course, wire) = (&proving.course, &circuit.wire);
+        (!self.may_be_stopped_with_another(circuit)).then_some(())?;
         self.profile.bureaus.allows(&course.context().context().endpoint_name).then_some(())?;
         let owed = proving.flights.values().filter_map(|flight| Some(&flight.left.as_ref()?.owed));
         let (lease, session) =

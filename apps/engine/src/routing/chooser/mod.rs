@@ -490,10 +490,9 @@ impl Chooser {
     fn usable(&self, standpoint: Standpoint) -> Vec<(Relays, Route)> {
         let allowed = |&(relays, _): &(Relays, Route)| {
             let fresh = !self.tried.contains(&relays) && self.avoided.iter().all(|(id, ..)| !relays.contains(id));
-            let circuit = RelayId::of_circuit(&relays);
-            fresh
-                && self.stopped.among(&relays).is_none()
-                && standpoint.holds.is_none_or(|held| RelayId::of_circuit(&held) != circuit)
+            // A standby with all the relays of the circuit in use would die or be stopped with it.
+            let is_apart = standpoint.holds.is_none_or(|held| held.iter().any(|id| !relays.contains(id)));
+            fresh && is_apart && self.stopped.among(&relays).is_none()
         };
         // The plan may have been made on another network.
         let in_reach = |(_, route): &(Relays, Route)| {
