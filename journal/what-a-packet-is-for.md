@@ -46,7 +46,7 @@ Over half of the calm world's late replies were one heavy sender's.
 
 ## One circuit
 
-The least of 3,000 tries, in µs, in the development profile. Two more sittings were within 9%, and gave the same ratio.
+The least of 3,000 tries, in µs, in the development profile. Two more runs were within 9%, and gave the same ratio. *Before* is the new code, made to work out the hop's key each time.
 
 | | Before | After | Its X25519 alone |
 |---|---|---|---|
@@ -56,7 +56,7 @@ The least of 3,000 tries, in µs, in the development profile. Two more sittings 
 | Four hops and the hello | 632 | **596** | 502 |
 
 `snow` is given a hop's static key as a secret, so each handshake worked out its public half again. A node now makes its two key pairs once.
-An anchor's answer to another's challenge gains the same 8 µs, of about 36. What is left is 16 agreements and 8 new keys, which only a weaker handshake could lessen.
+By calculation, an anchor's answer to another's challenge gains the same 8 µs, of about 36. What is left is 16 agreements and 8 new keys, which only a weaker handshake could lessen.
 
 ## A start's other costs
 
