@@ -30,6 +30,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Faults that were seen once](faults-seen-once.md)
 - [Four leads from reading the code against the kernel and its libraries](leads-in-clocks-and-keys.md)
 - [A survey names a stretch that other clocks vouch for](a-vouched-stretch.md)
+- [The counter under the clock](the-counter-under-the-clock.md)
 
 ## The directory
 
@@ -218,6 +219,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Three questions at scale, before 0.9.0](three-questions-at-scale.md)
 - [The last of the field](the-last-of-the-field.md)
 - [What the mends after 0.9.0 cost a calm day](a-calm-day-after-the-mends.md)
+- [What a packet is for](what-a-packet-is-for.md)
 
 ## Running a network
 
