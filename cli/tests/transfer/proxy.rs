@@ -165,8 +165,11 @@ fn a_proxy_that_is_stopped_with_a_programs_bytes_in_hand_says_so_and_fails() {
     network.signal("endpoint-7400", rustix::process::Signal::STOP);
     connection.write_all(&noise(1, 50_000)).unwrap();
     drop(connection);
-    // Only then has the proxy surely read them.
-    proxy.says(" Unproved (");
+    // Only then has the proxy surely read them. None leaves if it notices the silence first.
+    eventually("it tries to send", || {
+        let said = proxy.said();
+        (said.contains(" Unproved (") || said.contains("nothing can be sent")).then_some(()).ok_or(said)
+    });
     proxy.interrupt().fails(1, "not delivered: the connection to sink:80");
 }
 
