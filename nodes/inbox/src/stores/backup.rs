@@ -12,6 +12,7 @@ use anyhow::{Context, bail, ensure};
 
 use super::calls::Wait;
 use super::dates::{Date, Record};
+use super::refill::Filled;
 use super::stock::{Holding, Standing, Stock, are_enough};
 use super::survey::Want;
 use super::{Stores, Survey, in_folder};
@@ -162,14 +163,38 @@ impl Stores {
 
     /// Those of the `noted` items that the stores have taken since.
     fn stored_anew(&self, survey: &Survey, noted: &BTreeSet<Name>) -> io::Result<Vec<Name>> {
-        let mut anew = Vec::new();
-        for name in noted.iter().filter(|name| survey.has_again(name)) {
-            let stored = self.records(survey, self.0.len() - 1, name, Holding::Copy)?.iter().map(|it| it.stored).max();
-            if stored >= self.noted_date(name)? {
+        let (mut anew, last, gone) = (Vec::new(), self.0.len() - 1, survey.removed());
+        let stores = || survey.0[..last].iter().flatten();
+        for name in noted.iter().filter(|name| stores().any(|it| it.has_copy(name)) && !gone.contains(name)) {
+            let stored = self.records(survey, last, name, Holding::Copy)?.iter().map(|it| it.stored).max();
+            // A store's note outranks a copy that has no date.
+            let in_stores = stores()
+                .any(|stock| stock.removed.contains(name))
+                .then(|| self.last_removal(survey, last, name).and_then(|it| it.removed).unwrap_or(1));
+            if stored >= self.noted_date(name)?.max(in_stores) {
                 anew.push(name.clone());
             }
         }
         Ok(anew)
+    }
+
+    /// Takes back the notes of those `noted` items that were sent again while a restore ran, and returns these.
+    ///
+    /// A store that has a note confirms no copy, so a survey after the last note shows all that were confirmed.
+    fn spare_latecomers(&self, noted: &BTreeSet<Name>, filled: &mut [Filled]) -> io::Result<Vec<Name>> {
+        if noted.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut survey = self.dated_survey();
+        // The backup's copies have the earlier dates.
+        survey.0[filled.len()] = Err(io::ErrorKind::NotFound.into());
+        let late = self.stored_anew(&survey, noted)?;
+        for (index, filled) in filled.iter_mut().enumerate() {
+            let mut wants = survey.wants_despite_removal(index, |name| late.contains(name));
+            wants.retain(|want| matches!(want, Want::Copy(name) if late.contains(name)));
+            filled.failed += self.give(&survey, index, wants).failed;
+        }
+        Ok(late)
     }
 
     /// Whether the backup's copy is later than the removal that the stores note, which an older backup may have told them of.
@@ -213,7 +238,7 @@ impl Stores {
             let mut filled = self.give(&survey, index, wants);
             let date = |name: &Name| {
                 let record = Record { removed: self.noted_date(name)?, ..self.0[self.0.len() - 1].read_dated(name)? };
-                self.0[index].write_dated(name, &record)
+                self.0[index].date_removal(name, record)
             };
             // A record without its note would be that of a lost item.
             if filled.failed == 0 {
@@ -222,7 +247,8 @@ impl Stores {
             filled.failed += u64::from(self.pass_on_dates(&survey, self.0.len() - 1, index).is_err());
             filled
         };
-        let filled = Vec::from_iter(stores.map(give));
+        let mut filled = Vec::from_iter(stores.map(give));
+        let late = self.spare_latecomers(&noted, &mut filled)?;
         for (index, filled) in filled.iter().enumerate() {
             let store = &self.0[index].label;
             ensure!(survey.0[index].is_ok(), "{store} cannot be read, so it was not restored; the others were");
@@ -232,7 +258,7 @@ impl Stores {
         let items_are = counted_as(spoilt, "item is", "items are");
         ensure!(spoilt == 0, "{items_are} damaged or gone in the backup, and in no store; the rest were restored");
         let copied = filled.iter().map(|filled| filled.copied).sum();
-        Ok(Outcome::of(copied, saved, is_removed))
+        Ok(Outcome::of(copied, saved, |name| is_removed(name) && !late.contains(name)))
     }
 }
 
@@ -253,13 +279,6 @@ impl Survey {
         let stores = || self.0[..self.0.len() - 1].iter().flatten();
         let noted = stores().flat_map(|stock| &stock.removed).filter(|name| !stores().any(|it| it.has_copy(name)));
         noted.chain(self.removed_by_most(self.0.len() - 1)).collect()
-    }
-
-    /// Whether the stores have a copy, and know of no removal. Empty ones take a removed item again under its first name,
-    /// and an old disk still has it.
-    fn has_again(&self, name: &Name) -> bool {
-        let stores = || self.0[..self.0.len() - 1].iter().flatten();
-        stores().any(|stock| stock.has_copy(name)) && !stores().any(|stock| stock.removed.contains(name))
     }
 
     /// That takes every store's word, or a majority's that the item was removed.

@@ -16,6 +16,7 @@ use super::released::RECORD_END;
 use super::stock::Holding;
 use super::{Member, Stores, Survey};
 use crate::item::Name;
+use crate::partial::unless_gone;
 
 const STORED: &str = "# stored ";
 const REMOVED: &str = "# removed ";
@@ -49,6 +50,21 @@ impl Member {
                 .find_map(|it| it.strip_prefix(word)?.parse().ok())
         };
         Ok(Record { manifest, stored: date(STORED).unwrap_or(0), removed: date(REMOVED) })
+    }
+
+    /// Nought if it has no record, or a damaged one.
+    pub fn stored_date(&self, name: &Name) -> io::Result<Date> {
+        match unless_gone(self.read_dated(name)) {
+            Err(why) if self.is_to_blame(&why) => Ok(0),
+            read => Ok(read?.map_or(0, |record| record.stored)),
+        }
+    }
+
+    /// Passes on the record of a removal, but keeps the date of a copy that has come since.
+    ///
+    /// Call this after the note is written: a copy that comes later still then heeds that.
+    pub fn date_removal(&self, name: &Name, record: Record) -> io::Result<()> {
+        self.write_dated(name, &Record { stored: record.stored.max(self.stored_date(name)?), ..record })
     }
 
     pub fn write_dated(&self, name: &Name, Record { manifest, stored, removed }: &Record) -> io::Result<()> {

@@ -9,6 +9,7 @@ use alibi_protocol::upload::MAX_FILE_BYTES;
 use parking_lot::Mutex;
 
 use super::calls::Wait;
+use super::dates::Date;
 use super::member::Member;
 use super::survey::Want;
 use super::{Stores, Survey};
@@ -70,7 +71,8 @@ impl Stores {
             // It has come since the survey.
             Want::Copy(name) if !stock.recorded.contains(name) && member.has_got(name) => Ok(0),
             Want::Copy(name) => {
-                self.bring(survey, name, member)?;
+                let stored = if stock.has_copy(name) { member.stored_date(name)? } else { 0 };
+                self.bring(survey, name, member, stored)?;
                 if stock.removed.contains(name) {
                     member.forget_removal(name)?;
                 } else {
@@ -85,7 +87,7 @@ impl Stores {
                 }
                 // It says when that was, and whose parcel.
                 let record = self.last_removal(survey, self.0.len(), name);
-                record.map_or(Ok(()), |record| member.write_dated(name, &record)).map(|()| 0)
+                record.map_or(Ok(()), |record| member.date_removal(name, record)).map(|()| 0)
             }
         };
         let tally = Mutex::new((Filled::default(), None));
@@ -122,14 +124,16 @@ impl Stores {
         filled
     }
 
-    fn bring(&self, survey: &Survey, name: &Name, to: &Arc<Member>) -> io::Result<()> {
+    /// The new copy is dated no earlier than `stored`.
+    fn bring(&self, survey: &Survey, name: &Name, to: &Arc<Member>, stored: Date) -> io::Result<()> {
         let mut outcome = Err(ErrorKind::NotFound.into());
         let has_it = |&index: &usize| survey.0[index].as_ref().is_ok_and(|stock| stock.has_copy(name));
         let mut sources = Vec::from_iter(self.all().filter(has_it));
         sources.sort_by_cached_key(|&index| self.0[index].slow_for());
         for from in sources {
             let (name, to) = (name.clone(), to.clone());
-            outcome = self.ask_one(from, Wait::READING.for_bytes(MAX_FILE_BYTES), move |from| copy(&name, from, &to));
+            outcome =
+                self.ask_one(from, Wait::READING.for_bytes(MAX_FILE_BYTES), move |from| copy(&name, from, &to, stored));
             if outcome.is_ok() {
                 break;
             }
@@ -139,10 +143,10 @@ impl Stores {
 }
 
 /// A source that fails is inspected, so that its copy counts no longer.
-fn copy(name: &Name, from: &Member, to: &Member) -> io::Result<()> {
+fn copy(name: &Name, from: &Member, to: &Member, stored: Date) -> io::Result<()> {
     let source = from.read_dated(name).and_then(|it| Ok((from.medium.open(&name.path(&it.manifest))?, it)));
     let source = source.map_err(|why| io::Error::new(ErrorKind::InvalidData, why));
-    let copied = source.and_then(|(source, it)| to.put_as_of(name, &it.manifest, it.stored, source));
+    let copied = source.and_then(|(source, it)| to.put_as_of(name, &it.manifest, it.stored.max(stored), source));
     if copied.as_ref().is_err_and(|error| error.kind() == ErrorKind::InvalidData) {
         from.inspect(name);
     }

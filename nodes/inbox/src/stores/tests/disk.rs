@@ -49,6 +49,8 @@ pub struct State {
     pub listed: Vec<String>,
     /// And those that were removed.
     pub removed: Vec<String>,
+    /// Happens just before its first note of removal is written.
+    pub before_note: Option<Box<dyn FnOnce() + Send>>,
     bare: Objects,
     writes: u64,
 }
@@ -128,6 +130,8 @@ impl Medium for Disk {
 
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
         drop(self.objects()?);
+        let event = self.0.lock().before_note.take_if(|_| path.starts_with("taken/files/"));
+        event.into_iter().for_each(|event| event());
         let state = &mut *self.0.lock();
         if matches!(state.mode, Mode::Full | Mode::Unmounted) || state.refuses.is_some_and(|it| path.starts_with(it)) {
             return Err(ErrorKind::StorageFull.into());

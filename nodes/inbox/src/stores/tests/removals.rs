@@ -1,6 +1,6 @@
 //! A removal outranks every older copy.
 
-use super::{Item, Site};
+use super::{Disk, Item, Site, open};
 
 #[test]
 fn no_restore_brings_back_a_removed_item_even_to_stores_that_are_empty() {
@@ -148,5 +148,39 @@ fn backups_from_before_and_after_a_removal_and_a_new_sending_are_restored_in_any
         wipe(&mut site);
         site.command().restore().unwrap();
         assert!(site.disks.iter().all(|disk| disk.has(&item)), "{order:?}");
+    }
+}
+
+#[test]
+fn an_item_that_is_sent_again_while_a_restore_runs_outlasts_the_next_loss() {
+    // The stores, and how many of them have their note by then. A restore that is cut short cannot take any back.
+    for (stores, noted) in [(1, 0), (2, 0), (3, 0), (3, 1), (5, 2)] {
+        for is_cut_short in [false, true] {
+            let case = (stores, noted, is_cut_short);
+            let mut site = Site::new(stores);
+            let item = site.file(1).unwrap();
+            site.command().back_up().unwrap();
+            site.remove(&item).unwrap();
+            site.command().back_up().unwrap();
+            wipe(&mut site);
+            let (disks, name) = (site.disks.clone(), item.name.clone());
+            site.disks[noted].0.lock().before_note = Some(Box::new(move || {
+                let running = Site { inbox: open(&disks), disks: disks.clone(), backup: Disk::default() };
+                running.store("file 1".into(), |_| Ok(name.clone())).unwrap();
+                disks.iter().for_each(|disk| disk.0.lock().hides = is_cut_short.then_some("kept"));
+            }));
+            let restored = site.command().restore();
+            if !is_cut_short {
+                assert_eq!(restored.unwrap().removed, 0, "{case:?}");
+                let is_noted = |disk: &Disk| disk.bytes(&format!("taken/{}", item.name)).is_some();
+                assert!(site.disks.iter().all(|disk| disk.has(&item) && !is_noted(disk)), "{case:?}");
+            }
+            site.disks.iter().for_each(|disk| disk.0.lock().hides = None);
+            site.refill();
+            assert_eq!(site.command().back_up().unwrap().held, 1, "{case:?}");
+            wipe(&mut site);
+            site.command().restore().unwrap();
+            assert!(site.disks.iter().all(|disk| disk.has(&item)), "{case:?}");
+        }
     }
 }
