@@ -42,7 +42,7 @@ fn read(member: &Member, path: &str) -> io::Result<Note> {
 
 impl Stores {
     /// Inboxes that share stores may mount them differently, so each has a note of its own.
-    fn note_of_mounts(&self) -> String {
+    pub(super) fn note_of_mounts(&self) -> String {
         format!("mounts-{:.16}", Hash::of("alibi inbox mounts 1", &self.0[OWN].label))
     }
 
@@ -56,10 +56,10 @@ impl Stores {
         }
         // Any one store may know, and those that do not answer are asked again at each muster.
         let notes = Vec::from_iter(self.ask(Wait::TRIFLE, move |_, member| read(member, &path)).into_iter().flatten());
-        let is_damaged = notes.contains(&Note::Damaged);
+        let is_damaged = notes.contains(&Note::Damaged) && notes.iter().all(|note| note.mounts().is_none());
         for member in unknown.iter().map(|&index| &self.0[index]) {
             let noted = notes.iter().find_map(|note| note.mounts()?.get(&member.label)).map(PathBuf::as_path);
-            // What a damaged note said is not known, so the folder must then be a disk of its own.
+            // With no sound note, what a damaged one said is not known. The folder must then be a disk of its own.
             if let Some((known, mount)) =
                 member.medium.mount().zip(noted.or(member.medium.folder().filter(|_| is_damaged)))
             {
@@ -76,7 +76,7 @@ impl Stores {
         let known = |member: &Member| Some((member.label.clone(), member.medium.mount()?.lock().clone()?));
         let (mounts, path) = (Mounts::from_iter(self.0.iter().filter_map(|it| known(it))), self.note_of_mounts());
         self.ask_one(index, Wait::WRITING, move |member| {
-            // Each unmarked folder was given a mount when a damaged note was read.
+            // Each unmarked folder was given its mount when the notes were read.
             let mut all = read(member, &path)?.mounts().cloned().unwrap_or_default();
             let is_news = mounts.iter().any(|(label, mount)| all.get(label) != Some(mount));
             all.extend(mounts.clone());

@@ -101,3 +101,17 @@ fn a_folder_takes_nothing_while_its_disk_is_not_mounted_even_after_a_restart() {
         assert!(stores.muster().0[1].is_err() && second.read_dir().unwrap().count() == 0);
     }
 }
+
+#[test]
+fn a_damaged_note_of_mounts_beside_a_sound_one_bars_no_new_folder() {
+    let root = tempfile::tempdir().unwrap();
+    let mut site = Site::new(3);
+    let note = site.inbox.note_of_mounts();
+    let sound = alibi_base::checksummed::encode(1, &crate::stores::mounts::Mounts::new());
+    for (index, bytes) in [&b"rot"[..], &sound, &sound].into_iter().enumerate() {
+        site.inbox.0[index].medium.write(&note, bytes).unwrap();
+    }
+    site.inbox.0.push(crate::stores::in_folder(root.path()).unwrap());
+    site.inbox.recall_mounts(|index| index == 3);
+    assert_eq!(*site.inbox.member(3).medium.mount().unwrap().lock(), None);
+}
