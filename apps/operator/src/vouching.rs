@@ -119,10 +119,23 @@ impl Folder {
         Ok(path.try_exists()?.then(|| files::read_toml::<Owed>(&path)).transpose()?.map(|it| it.signers))
     }
 
+    /// Deletes a home's list, unless it may have something that the folder's lacks, as a replica that runs there does.
+    fn withdraw_vouched(&self, home: &Home) -> anyhow::Result<()> {
+        let (path, keys) = (Vouched::path_beside(&home.network_path()), &self.network.operator_keys);
+        let Ok(Some(stale)) = Vouched::read(&path, keys) else { return Ok(()) };
+        let own = Vouched::read(&self.vouched_path(), keys)?.unwrap_or_default();
+        let mut both = own.clone();
+        both.join(stale);
+        if both == own {
+            fs::remove_file(&path).with_context(|| path.display().to_string())?;
+        }
+        Ok(())
+    }
+
     /// A list that lacks the earlier one must not be copied over that.
     pub(crate) fn furnish_vouched(&self, home: &Home) -> anyhow::Result<()> {
         if self.owed_vouched()?.is_some() {
-            return Ok(());
+            return self.withdraw_vouched(home);
         }
         let write = |file: Vec<u8>| files::write_durably(&Vouched::path_beside(&home.network_path()), &file);
         self.vouched_file()?.map_or(Ok(()), write).with_context(|| home.path().display().to_string())

@@ -162,6 +162,12 @@ fn a_take_over_while_the_directory_is_down_keeps_what_the_lost_folder_vouched_fo
     use alibi_records::vouched::Vouched;
     let mut network = Network::start();
     let copy = network.copy_folder();
+    // As an earlier change of keys leaves it in the copy's homes.
+    let stale = Vouched::default().sign(&Home::new(network.path(copy)).identity().unwrap());
+    for port in DIRECTORY_PORTS {
+        let home = network.path(copy).join(format!("hosts/{}/directory-{port}", network.ip));
+        fs::write(home.join(Vouched::FILE), &stale).unwrap();
+    }
     network.add_editor("eve");
     network.say("audit --home eve --story harbour");
     network.say("admin change-keys").ok();
