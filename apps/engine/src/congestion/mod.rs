@@ -4,6 +4,7 @@ pub mod backlog;
 pub mod budget;
 pub mod door;
 mod gauge;
+mod jam;
 pub mod own_link;
 pub mod pace;
 pub mod pacer;

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use alibi_base::Stamp;
 use alibi_onion::ClientCircuit;
-use alibi_onion::client::{Cueing, Passage};
+use alibi_onion::client::{Cueing, Flaw, Passage};
 
+use super::jam::End;
 use super::pacer::{Pacer, Spacing, Ticket};
 use super::path::{Path, SLOW_LINK};
 use super::rate::Rate;
-use super::size::Size;
+use super::size::{MOST_CELLS, Size};
 use super::slack::REACH;
 use crate::Flow;
 use crate::attempt::Attempt;
@@ -26,13 +27,12 @@ const PIECES_WINDOW: (f64, f64) = (64.0, 0.4);
 const SECOND_SHARES: [f64; 2] = [0.99, 0.8];
 /// She spares her circuits once only so many are left, if her round trips have at least so many cells.
 const SPARING: (usize, u32) = (4, 8);
-/// What a rest leaves of the rate on a link that her questions crowd, and of her count of pieces.
-const AFTER_REST: (f64, f64) = (0.6, 0.8);
-/// The answers for which the first such rest keeps the rate from rising. Each further one doubles that.
-const FIRST_RESTRAINT: u32 = 8;
+/// Pieces take turns where her link carries fewer cells than this within the slack. Each turn leaves the link idle for an
+/// RTT, so they are then twice as long, up to this time.
+const TURNS_BELOW: f64 = 1.5;
+const TURN_S: f64 = 0.5;
 /// The share of so many round trips that jitter may spoil, above so many cells a second. Below that it spoils no fewer.
 const LATE: (f64, f64, f64) = (0.05, 64.0, 250.0);
-const PIECES_REMEMBERED: f64 = 1_000.0;
 
 #[derive(Debug, Default)]
 pub struct Pace {
@@ -43,10 +43,6 @@ pub struct Pace {
     /// When her short messages would all have left at their mean rate.
     messages_due_s: f64,
     answered_cells: u32,
-    /// Her recent pieces that were in time, and that were not.
-    pieces: [f64; 2],
-    /// For how many answers those last kept the rate from rising, and how many of them are still to come.
-    restraint: (u32, u32),
     /// Of her recent round trips, by jitter.
     late_share: f64,
     /// Whether bulk has ever waited for its turn.
@@ -112,8 +108,14 @@ impl Pace {
 
     /// Whether bulk fills a link on which one more cell takes all of the slack, as another circuit's handshakes would.
     pub fn is_too_narrow_to_share(&self) -> bool {
-        let is_narrow = self.rate.cells_per_s < (1.5 * SLOW_LINK).min(1.0 / self.path.slack_s);
+        let is_narrow = self.rate.cells_per_s < (1.5 * SLOW_LINK).min(1.0 / self.path.slack_s) || self.takes_turns();
         is_narrow && self.has_had_bulk && self.answered_cells > 2 * FIRST_WINDOW_CELLS
+    }
+
+    /// Whether her pieces go one at a time. Under `echo` a question must follow each reply, and behind a cell of the next
+    /// piece it would be late.
+    fn takes_turns(&self) -> bool {
+        self.path.is_echoed && self.path.has_pieces && self.rate.cells_per_s * self.path.first_slack_s < TURNS_BELOW
     }
 
     /// The time between two cells.
@@ -121,8 +123,13 @@ impl Pace {
         Duration::from_secs_f64(1.0 / self.rate.cells_per_s.max(SLOW_LINK))
     }
 
+    /// The time between a rest's probes.
+    pub fn probe_gap(&self) -> Duration {
+        self.gap().max(Duration::from_secs_f64(if self.takes_turns() { self.path.rtt_s } else { 0.0 }))
+    }
+
     fn spacing(&self, has_trains: bool) -> Spacing {
-        let lead = if has_trains { self.path.lead_s(self.rate.search.is_on()) } else { 0.0 };
+        let lead = if has_trains && !self.takes_turns() { self.path.lead_s(self.rate.search.is_on()) } else { 0.0 };
         Spacing {
             gap: 1.0 / self.rate.cells_per_s,
             lead,
@@ -141,8 +148,15 @@ impl Pace {
 
     /// Whether a round trip of so many cells may start. If not, there will be a turn when it may.
     pub fn allows(&mut self, cells: u32, wire: &mut ClientCircuit, turn: &mut Turn) -> bool {
+        if let Some(cell_time) = wire.take_cell_time() {
+            self.rate.gauged(1.0 / (cell_time.as_secs_f64() + self.path.jitter_s / 4.0), &self.path, seconds(turn.now));
+        }
         let (now_s, rate) = (seconds(turn.now), self.rate.cells_per_s);
         let trip_s = f64::from(cells) / rate;
+        if cells > 1 && self.takes_turns() {
+            // It has waited for the last one's reply.
+            self.pacer.hold(now_s);
+        }
         if self.pacer.is_holding() {
             self.rate.search.try_if_due(self.path.look_s().max(trip_s), 1.25 * self.path.rtt_s, rate, now_s);
         }
@@ -173,27 +187,32 @@ impl Pace {
     /// Under `echo`, the cues for more round trips like this one, of which so many cells are the request's.
     pub fn cueing(&self, ticket: &Ticket, request_cells: u32, now: Stamp) -> Cueing {
         let trip_s = f64::from(ticket.cells) / self.rate.cells_per_s;
-        let [every, lasts] = [trip_s / f64::from(request_cells), trip_s + self.path.rtt_s].map(Duration::from_secs_f64);
+        let (weight, takes_turns) = (ticket.cells / request_cells, self.takes_turns());
+        // Cells that each wait for their own cue may take twice as long.
+        let lasts_s = (trip_s + self.path.rtt_s) * if takes_turns { 2.0 } else { 1.0 };
+        let [every, lasts] = [trip_s / f64::from(request_cells), lasts_s].map(Duration::from_secs_f64);
         let noise_s = self.rate.gauge(self.path.link).map_or(0.0, |gauge| gauge.noise_s);
         let [oldest, riding, interval] = self.path.cueing_s(noise_s).map(Duration::from_secs_f64);
-        Cueing { oldest, riding, interval, every, weight: ticket.cells / request_cells, until: now + lasts }
+        let has_train = takes_turns && self.rate.has_trains(&self.path, seconds(now));
+        Cueing { oldest, riding, interval, every, weight, takes_turns, has_train, until: now + lasts }
     }
 
     /// Counts cells that took her link unasked, and returns how long the cells under way should wait for them. A train
-    /// that waited would measure nothing, so then only the next one does.
-    pub fn yield_to(&mut self, cells: u32, now: Stamp) -> Duration {
+    /// that waited would measure nothing, so then only the next one does, unless a rest's probes are many among them.
+    pub fn yield_to(&mut self, cells: u32, has_rests: bool, now: Stamp) -> Duration {
         let time = self.gap() * cells;
         self.pacer.pause(time.as_secs_f64(), seconds(now));
-        if self.rate.has_trains(&self.path, seconds(now)) { Duration::ZERO } else { time }
+        let is_train = self.rate.has_trains(&self.path, seconds(now)) && !self.takes_turns();
+        if is_train && !has_rests { Duration::ZERO } else { time }
     }
 
     pub fn flow(&self) -> Flow {
         let (Path { rtt_s, cell_bytes, has_pieces, is_echoed, .. }, rate) = (self.path, self.rate.cells_per_s);
-        let in_time = match self.rate.search.is_on() {
-            true => self.spacing(true).train_cells(),
-            false => (rate * self.path.piece_s()) as u32,
+        let piece_cells = match self.rate.search.is_on() {
+            true => self.size.cells().min(self.spacing(true).train_cells()),
+            false if self.takes_turns() => (2 * self.size.cells()).min((rate * TURN_S) as u32).clamp(2, MOST_CELLS),
+            false => self.size.cells().min(((rate * self.path.piece_s()) as u32).max(2)),
         };
-        let piece_cells = self.size.cells().min(in_time.max(2));
         // A stall or a dead relay spoils all that is in flight, so the window has little to spare. Under `echo` it also
         // stops the cues, and so pieces can have room for those that wait to be resent.
         let flight_s = if has_pieces && is_echoed { 2.0 } else { 1.25 } * rtt_s + self.path.room_s();
@@ -203,7 +222,7 @@ impl Pace {
         let window_cells = if has_pieces { window_cells.min(for_pieces) } else { window_cells };
         // Four round trips in one stall stop a circuit for good, so her last circuits carry one at a time.
         let is_sparing = self.is_short_of_circuits && self.has_stalled && piece_cells >= SPARING.1;
-        let window_cells = if is_sparing && !has_pieces { 1 } else { window_cells };
+        let window_cells = if is_sparing && !has_pieces || self.takes_turns() { 1 } else { window_cells };
         let flow = Flow { piece_cells, window_cells, cells_per_s: rate.ceil() as u32, cell_bytes };
         let Some(more) = self.second.as_ref().filter(|it| it.path.link.is_some()).map(|it| it.flow()) else {
             return flow;
@@ -221,7 +240,6 @@ impl Pace {
     pub fn answered(&mut self, mut ticket: Ticket, passage: Passage, spare_us: i32, now: Stamp) {
         self.size.learn(ticket.cells + 1, false);
         self.size.is_policed = self.rate.is_policed(&ticket);
-        self.count_piece(spare_us < 0);
         self.answered_cells = self.answered_cells.saturating_add(ticket.cells);
         let is_stall = f64::from(spare_us) / 1e6 < -f64::from(REACH) * self.path.jitter_s;
         if is_stall {
@@ -231,9 +249,27 @@ impl Pace {
         }
         self.late_share += (f64::from(spare_us < 0 && !is_stall) - self.late_share) / LATE.1;
         // The rate then rises no more.
-        ticket.was_held &= !(ticket.is_bulk && self.uses_up_circuits() || self.restraint.1 > 0 && self.is_crowded());
-        self.restraint.1 = self.restraint.1.saturating_sub(1);
+        ticket.was_held &= !(ticket.is_bulk && self.uses_up_circuits());
         self.rate.answered(&ticket, &passage, &self.path, &mut self.pacer, seconds(now));
+        self.ended(
+            &ticket,
+            if is_stall { End::Held(self.path.slack_s - f64::from(spare_us) / 1e6) } else { End::Prompt },
+        );
+    }
+
+    /// Takes the first word of a flaw. Resends may put off its round trip's end for seconds.
+    pub fn spoiled(&mut self, ticket: &Ticket, flaw: Flaw) {
+        match flaw {
+            Flaw::Lost => self.ended(ticket, End::Lost),
+            Flaw::NoEcho => self.ended(ticket, End::Unechoed),
+            _ => {}
+        }
+    }
+
+    fn ended(&mut self, ticket: &Ticket, end: End) {
+        if ticket.is_bulk && self.path.link.is_some() {
+            self.rate.ended(ticket, end, &self.path, &self.pacer);
+        }
     }
 
     /// Takes a round trip that lost a cell.
@@ -242,7 +278,6 @@ impl Pace {
             return;
         }
         self.size.learn(ticket.cells + 1, true);
-        self.count_piece(true);
         self.rate.lost(ticket, passage.arrived(), &self.path, &mut self.pacer, seconds(now));
         self.size.is_policed = self.rate.is_policed(&ticket);
     }
@@ -252,30 +287,12 @@ impl Pace {
         !self.path.has_pieces && self.late_share > LATE.0 && self.rate.cells_per_s > LATE.2
     }
 
-    fn count_piece(&mut self, is_spoiled: bool) {
-        self.pieces = self.pieces.map(|count| count * (1.0 - 1.0 / PIECES_REMEMBERED));
-        self.pieces[usize::from(is_spoiled)] += f64::from(self.path.has_pieces);
-    }
-
-    /// Whether over a fifth of her pieces are spoiled on a link so slow that a question takes most of the slack. Those
-    /// meet her cells by chance, so no queue stands. A fast link with much jitter looks the same until her rate has risen.
-    fn is_crowded(&self) -> bool {
-        let [in_time, spoiled] = self.pieces;
-        self.path.is_echoed && self.rate.cells_per_s * self.path.first_slack_s < 1.5 && 4.0 * spoiled > in_time + 4.0
-    }
-
     /// Takes word that her pieces have rested a circuit.
     pub fn rested(&mut self) {
         // The search may have met a policer, which would drop the standby's window too.
         if self.rate.search.is_on() {
             self.answered_cells = 0;
         }
-        if self.is_crowded() {
-            self.rate.slow_down(AFTER_REST.0, &self.path, &self.pacer);
-            let answers = self.restraint.0.saturating_mul(2).max(FIRST_RESTRAINT);
-            self.restraint = (answers, answers);
-        }
-        self.pieces = self.pieces.map(|count| count * AFTER_REST.1);
     }
 
     /// Takes the kernels' word on a round trip by TCP.
@@ -288,50 +305,4 @@ impl Pace {
 
 fn seconds(at: Stamp) -> f64 {
     at.raw_ns as f64 / 1e9
-}
-
-#[cfg(test)]
-mod tests {
-    use alibi_onion::LinkId;
-
-    use super::*;
-
-    /// Answers so many pieces of two cells, on a fast link that makes one in three late at any rate.
-    fn answer(pace: &mut Pace, pieces: u64) {
-        for _ in 0..pieces {
-            let (rate, spacing) = (pace.rate.cells_per_s, pace.spacing(true));
-            let ticket = pace.pacer.take(2, &spacing, 0.0);
-            let (left_us, mut passage) = ((ticket.at_s * 1e6) as u64, Passage::default());
-            for (way, cells) in passage.ways.iter_mut().zip([2, 1]) {
-                (way.arrived, way.left_us, way.least_us) = (cells, left_us, 35_000);
-                way.came_us = left_us + 35_000 + u64::from(cells - 1) * (spacing.within(2) * 1e6) as u64;
-            }
-            let spare_us = if ticket.place.is_multiple_of(3) { -1_000 } else { 5_000 };
-            let ticket = Ticket { link: pace.path.link, rate, was_held: true, is_bulk: true, ..ticket };
-            pace.answered(ticket, passage, spare_us, Stamp::default() + Duration::from_micros(left_us + 130_000));
-        }
-    }
-
-    #[test]
-    fn a_jittery_link_that_an_early_rest_made_look_slow_is_soon_filled() {
-        let mut pace = Pace::default();
-        pace.size.are_pieces = true;
-        pace.follow(Path {
-            link: Some(LinkId(1)),
-            least_rtt_s: 0.07,
-            rtt_s: 0.13,
-            nearest_s: 0.035,
-            slack_s: 0.018,
-            first_slack_s: 0.018,
-            jitter_s: 0.004,
-            cells_per_s: 10_000,
-            is_echoed: true,
-            ..Path::default()
-        });
-        (0..4).for_each(|_| pace.count_piece(true));
-        pace.rested();
-        assert!(pace.rate.cells_per_s < SLOW_LINK);
-        answer(&mut pace, 60);
-        assert!(pace.rate.cells_per_s > 3.0 * SLOW_LINK, "{}", pace.rate.cells_per_s);
-    }
 }

@@ -67,6 +67,8 @@ impl Policer {
     /// Takes a round trip that came far too late. Those around it may be taken for lost, but no policer dropped them.
     pub fn held(&mut self, ticket: &Ticket) {
         (self.held_s, self.spell) = (ticket.at_s, None);
+        // Word of those losses can come first.
+        self.known.take_if(|it| it.least == 0.0 && (ticket.at_s - it.lost_s).abs() <= LONGEST_GAP_S);
     }
 
     /// Takes a round trip that lost so many cells, when the pacer is at this `place`. Returns a rate just below the

@@ -6,6 +6,7 @@
 //! - It rises only to what short trains have [shown](Gauge::carried) the path to carry. So it doubles each RTT, and ends
 //!   just below the path's.
 //! - It falls for a queue that [stands](Gauge::look), for a policer's losses, and if no cells have lately gone so fast.
+//!   After a [jam](Jam) of pieces it starts low again.
 //! - A shaper passes trains, and so do the gaps in others' traffic. So where a rise has met a queue, it goes by small steps.
 //!
 //! `journal/a-pace-by-evidence.md` has what each rule gains, and names the designs that lost.
@@ -14,6 +15,7 @@ use alibi_onion::LinkId;
 use alibi_onion::client::Passage;
 
 use super::gauge::{Finding, Gauge, Queue};
+use super::jam::{End, Jam, News};
 use super::pacer::{Pacer, TRAIN_SPEED, Ticket};
 use super::path::Path;
 use super::policer::Policer;
@@ -29,6 +31,8 @@ const GOOD_RISE: f64 = 1.025;
 const STEPPING: [f64; 2] = [0.9, 1.25];
 /// Over so many cells, or so many seconds if that is longer, some must have gone at this share of the rate.
 const CONFIRMING: (f64, f64, f64) = (150.0, 0.25, 0.7);
+/// The share of the rate from which she searches again after a jam.
+const AFTER_JAM: f64 = 0.125;
 /// The active circuit, the standby, and one that she has just left.
 const GAUGES: usize = 3;
 
@@ -47,6 +51,7 @@ pub struct Rate {
     rose_s: f64,
     /// The cells since the rate was last confirmed, and the largest share of it at which some of them went.
     seen: (f64, f64),
+    jam: Jam,
     policer: Policer,
     resends: Resends,
 }
@@ -107,18 +112,22 @@ impl Rate {
             Some(Finding::Calm) if ticket.place < self.cut => {
                 (self.cells_per_s, self.ceiling) = self.uncut.take().unwrap_or((self.cells_per_s, self.ceiling))
             }
-            _ if may_rise && ticket.place >= self.cut => self.rise(ticket, SHARE * carried, path, now_s),
+            _ if may_rise && ticket.place >= self.cut => self.rise(ticket.rate, SHARE * carried, path, now_s),
             _ => {}
         }
     }
 
-    fn rise(&mut self, ticket: &Ticket, shown: f64, path: &Path, now_s: f64) {
+    /// Takes what a train of questions has shown her link to carry.
+    pub fn gauged(&mut self, carried: f64, path: &Path, now_s: f64) {
+        self.rise(self.cells_per_s, SHARE * carried, path, now_s);
+    }
+
+    fn rise(&mut self, sent: f64, shown: f64, path: &Path, now_s: f64) {
         let [from, to] = STEPPING.map(|share| share * self.ceiling);
-        let most = if ticket.rate < to { from.max(ticket.rate * (1.0 + path.step())) } else { f64::MAX };
-        let rate =
-            shown.min(most).min(TRAIN_SPEED * ticket.rate).min(self.policer.limit(now_s)).min(self.greatest(path));
+        let most = if sent < to { from.max(sent * (1.0 + path.step())) } else { f64::MAX };
+        let rate = shown.min(most).min(TRAIN_SPEED * sent).min(self.policer.limit(now_s)).min(self.greatest(path));
         if rate > self.cells_per_s {
-            if shown > GOOD_RISE * ticket.rate && rate > 1.01 * self.cells_per_s {
+            if shown > GOOD_RISE * sent && rate > 1.01 * self.cells_per_s {
                 self.search = Search::default();
             }
             self.rose_s = now_s;
@@ -160,10 +169,20 @@ impl Rate {
         self.uncut = Some(uncut);
     }
 
-    /// Keeps this share of the rate, and passes that only by steps.
-    pub fn slow_down(&mut self, kept: f64, path: &Path, pacer: &Pacer) {
-        self.cut_to(self.cells_per_s * kept, path, pacer, 0.0);
-        self.ceiling = self.cells_per_s;
+    /// Takes the end of any round trip of bulk.
+    pub fn ended(&mut self, ticket: &Ticket, end: End, path: &Path, pacer: &Pacer) {
+        match path.has_pieces.then(|| self.jam.take(ticket, end, path, pacer.place())).flatten() {
+            Some(News::Jammed) => {
+                if matches!(end, End::Held(_)) {
+                    self.policer.held(ticket);
+                }
+                let least = path.slow_rate();
+                (self.cut, self.search) = (pacer.place(), Search::default());
+                self.set(self.cells_per_s.min(least.max(AFTER_JAM * ticket.rate)), path);
+            }
+            Some(News::Mistaken(rate)) => self.set(rate, path),
+            None => {}
+        }
     }
 
     /// Whether a cut has yet to show its effect, and this round trip left before it. What a full buffer dropped is no news then.

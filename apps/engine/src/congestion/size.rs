@@ -10,7 +10,7 @@ const SPOILED_SHARE: f64 = 0.01;
 const LATE_SHARE: (f64, u32) = (0.1, 8);
 /// What a piece's envelope, key and claim take.
 const PIECE_OVERHEAD_CELLS: f64 = 0.14;
-const MOST_CELLS: u32 = 32;
+pub const MOST_CELLS: u32 = 32;
 /// Behind a policer, for a connection and for an upload.
 const POLICED_CELLS: [u32; 2] = [2, 3];
 /// The loss is an average over about this many cells.

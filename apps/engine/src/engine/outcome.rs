@@ -55,13 +55,17 @@ impl Core {
     /// Takes a flaw of a round trip that has yet to end, or its times so far, and counts it if they rule out its proof.
     pub(super) fn foresee(&mut self, id: LinkId, trip: Trip, known: Result<Timings, Flaw>, turn: &mut Turn) {
         let Some(proving) = &mut self.circuits[id].proving else { return };
-        let Some(Flight { attempt, cells, left: Some(Left { owed, .. }), .. }) = proving.flights.get_mut(&trip) else {
+        let Some(Flight { attempt, cells, left: Some(Left { owed, .. }), ticket }) = proving.flights.get_mut(&trip)
+        else {
             return;
         };
         let (was_counted, cells) = (owed.is_counted(), *cells + owed.replied().map_or(proving.reply_cells, |_| 0));
         match known {
             Ok(timings) => owed.take_times(&proving.course, &timings, cells, &mut self.counts, turn.now),
             Err(flaw) => {
+                if !owed.is_spoiled() {
+                    self.traffic.pace.lane(ticket.is_second).into_iter().for_each(|pace| pace.spoiled(ticket, flaw));
+                }
                 proving.service.lost += u32::from(!owed.is_spoiled());
                 owed.spoil(&proving.course, flaw, cells, &mut self.counts, turn.now);
             }

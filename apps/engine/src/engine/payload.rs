@@ -331,7 +331,7 @@ impl Core {
                 let pace = self.traffic.pace.lane(is_second).expect("it has just allowed this");
                 let ticket = Ticket { is_second, ..pace.take(paced.max(cells), &attempt, &mut circuit.wire, turn.now) };
                 if ticket.is_bulk && ticket.was_held {
-                    circuit.wire.keep_cueing(pace.cueing(&ticket, cells, turn.now));
+                    circuit.wire.keep_cueing(pace.cueing(&ticket, cells, turn.now), turn.now);
                 }
                 proving.flights.insert(trip, Flight { attempt, cells, left: None, ticket }).and(None)
             }

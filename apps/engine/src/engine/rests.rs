@@ -121,7 +121,7 @@ impl Core {
         }
     }
 
-    /// Keeps as many probes under way as must still be in time, and one more, as far apart as a piece's cells.
+    /// Keeps as many probes under way as must still be in time, and one more, at her pace.
     fn probe_rest(&mut self, link: LinkId, turn: &mut Turn) {
         let at = self.rests.iter().position(|probing| probing.link == link).unwrap_or_else(|| {
             self.rests.push(Probing { link, probes: Vec::new(), sent: 0, misses: 0, next_at: turn.now });
@@ -165,7 +165,7 @@ impl Core {
                 overdue: turn.after(circuit.wire.timeout() + 2 * circuit.wire.cue_time()),
                 outcome: None,
             });
-            (probing.sent, probing.next_at) = (probing.sent + 1, turn.now + self.traffic.pace.gap());
+            (probing.sent, probing.next_at) = (probing.sent + 1, turn.now + self.traffic.pace.probe_gap());
             turn.tell(Event::Rest { relays: circuit.relays.clone(), news: RestNews::ProbeLeft(trip) });
         }
     }

@@ -126,7 +126,7 @@ impl Core {
     fn yield_to_upkeep(&mut self, now: Stamp) {
         let cells = self.circuits.iter_mut().map(|circuit| circuit.wire.take_upkeep()).sum();
         if cells > 0 && self.streams.has_had_any() {
-            let time = self.traffic.pace.yield_to(cells, now);
+            let time = self.traffic.pace.yield_to(cells, !self.rests.is_empty(), now);
             self.circuits.iter_mut().for_each(|circuit| circuit.wire.defer(now, time));
         }
     }

@@ -25,6 +25,10 @@ const RIDING_LEAD: u32 = 6;
 const MAX_DOUBLINGS: u32 = 5;
 /// A cue's usual time on its way is a mean over about so many.
 const USUAL_CUES: i64 = 16;
+/// While no cell of a piece waits, questions are at least so many of its gaps apart.
+const IDLE_GAPS: u32 = 3;
+/// A train has so many questions after its first, or as many as the pace has cells in this time. Jitter would hide fewer.
+const TRAIN: (u32, Duration) = (3, Duration::from_millis(60));
 
 /// A question whose answer is awaited.
 struct Open {
@@ -56,7 +60,18 @@ pub struct Cueing {
     pub every: Duration,
     /// The cells that each request cell counts for in the pace, which are several where it fetches a long reply.
     pub weight: u32,
+    /// Whether pieces go one at a time, since one cell of her link takes much of the slack.
+    pub takes_turns: bool,
+    /// Whether the piece waits for a train of questions, which times her link and has no proof to lose.
+    pub has_train: bool,
     pub until: Stamp,
+}
+
+impl Cueing {
+    /// Whether it is for an upload's pieces, whose questions nearly all ride.
+    fn is_for_pieces(&self) -> bool {
+        self.riding < self.interval
+    }
 }
 
 pub struct Echo {
@@ -67,6 +82,11 @@ pub struct Echo {
     deferral: Duration,
     /// The first stage's smoothed RTT by her clock.
     pub usual_rtt: Duration,
+    least_rtt: Duration,
+    /// When a train of questions began, and their numbers. No cell leaves until the last is answered.
+    train: Option<(Stamp, [u32; 2])>,
+    /// The longest that her link can have taken for each cell of the latest train.
+    pub cell_time: Option<Duration>,
     next_number: u32,
     open: VecDeque<Open>,
     /// The sum of the open questions' cells.
@@ -79,6 +99,8 @@ pub struct Echo {
     cueing: Option<Cueing>,
     /// When the latest question left.
     asked: Stamp,
+    /// When the next is to leave for the sake of its cue, unless one has ridden by then.
+    asks_at: Option<Stamp>,
     /// Whether bulk has been held back while verdicts were awaited.
     is_hurried: bool,
     stale_cues: u8,
@@ -102,6 +124,9 @@ impl Echo {
             cue_life: Duration::ZERO,
             deferral: Duration::ZERO,
             usual_rtt: expected_rtt,
+            least_rtt: Duration::MAX,
+            train: None,
+            cell_time: None,
             next_number: 0,
             open: VecDeque::new(),
             ordered: 0,
@@ -110,6 +135,7 @@ impl Echo {
             bulk: None,
             cueing: None,
             asked: Stamp::default(),
+            asks_at: None,
             is_hurried: false,
             stale_cues: 0,
             due: None,
@@ -121,9 +147,20 @@ impl Echo {
         }
     }
 
-    pub fn keep_cueing(&mut self, cueing: Cueing) {
+    pub fn keep_cueing(&mut self, cueing: Cueing, now: Stamp) {
+        if cueing.has_train && self.train.is_none() {
+            // The last reply's question may still be on her link.
+            let (began, first) = self.open.back().map_or((now, self.next_number), |open| (open.left, open.number));
+            let more = TRAIN.0.max(TRAIN.1.div_duration_f64(cueing.every) as u32).min(MOST_UNANSWERED as u32);
+            self.train = Some((began, [first, first.saturating_add(more)]));
+        }
         self.bulk = Some(cueing);
-        self.cueing = self.bulk.filter(|it| it.every < it.interval);
+        self.cueing = self.bulk.filter(|it| it.every < it.interval || it.is_for_pieces());
+    }
+
+    /// Whether a question in a cell of its own takes the place of a piece's cell.
+    pub fn cues_pieces(&self) -> bool {
+        self.cueing.is_some_and(|it| it.is_for_pieces())
     }
 
     pub fn defer_answers(&mut self, wait: Duration) {
@@ -162,8 +199,9 @@ impl Echo {
     pub fn follow(&mut self, now: Stamp, gap: Duration, reply_cells: usize, last: Option<Duration>) {
         let by = match self.cueing {
             // Among an upload's pieces it waits only for the next that a question rides on.
-            Some(it) if it.riding < it.interval => {
-                (self.asked + it.interval).min(now + it.riding.max(it.every * 6 / 5))
+            Some(it) if it.takes_turns => Stamp::default(),
+            Some(it) if it.is_for_pieces() => {
+                (self.asked + it.interval.max(gap)).min(now + it.riding.max(it.every * 6 / 5))
             }
             Some(cueing) => self.asked + cueing.interval,
             None if last.is_some() || gap >= self.wait => Stamp::default(),
@@ -193,8 +231,14 @@ impl Echo {
         });
         if let Some(rtt) = newest.map(|left| now.at_most_since(left)) {
             self.usual_rtt = if self.is_measured { (self.usual_rtt * 3 + rtt) / 4 } else { rtt };
+            self.least_rtt = self.least_rtt.min(rtt);
             // An answer that came too late must leave the wait to double, or every later one would be too late as well.
             (self.silences, self.counted, self.is_measured) = (0, self.next_number, true);
+        }
+        let has_come = |last| answer.arrivals.iter().any(|arrived| arrived.number >= last);
+        if let Some((began, [first, last])) = self.train.take_if(|(_, [_, last])| has_come(*last)) {
+            self.cell_time =
+                now.at_most_since(began).checked_sub(self.least_rtt).and_then(|it| it.checked_div(last - first));
         }
         self.ordered -= cells;
         let lag_us = raw_us(now).wrapping_sub(answer.left_us).cast_signed();
@@ -214,7 +258,7 @@ impl Echo {
     /// Begins a transmission, by dropping a cue that is too old.
     pub fn freshen(&mut self, now: Stamp) {
         if self.bulk.is_none_or(|bulk| bulk.until <= now) {
-            (self.bulk, self.cueing, self.usual_lag_us) = (None, None, None);
+            (self.bulk, self.cueing, self.usual_lag_us, self.train) = (None, None, None, None);
         }
         let Some(cue) = &mut self.cue else { return };
         if self.cueing.is_some() {
@@ -235,7 +279,7 @@ impl Echo {
 
     /// If a request cell may leave now: when a backward cell that has already come left the anchor.
     pub fn take_cue(&mut self, now: Stamp, pacer: &mut Pacer) -> Option<u64> {
-        let (weight, cue) = (self.weight(), self.cue.as_mut()?);
+        let (weight, cue) = (self.weight(), self.cue.as_mut().filter(|_| self.train.is_none())?);
         match cue.cells.checked_sub(1) {
             Some(fewer) => cue.cells = fewer,
             // Among cells that the pacer counted a whole cue ago, one more would come too close.
@@ -272,9 +316,11 @@ impl Echo {
         if needed.is_none() {
             (self.due, self.answer_by) = (None, None);
         }
-        let is_cue_due = self.cueing.is_some_and(|it| {
-            if rides { self.asked + it.riding <= now + it.every } else { self.asked + it.interval <= now }
-        });
+        self.asks_at = self.next_question(now, pacer, unsent);
+        let is_cue_due = match rides {
+            true => self.cueing.is_some_and(|it| self.asked + it.riding <= now + it.every),
+            false => self.asks_at.is_some_and(|at| at <= now),
+        };
         if cells == 0 && !is_cue_due && self.due.is_none_or(|due| due > now) {
             return None;
         }
@@ -291,8 +337,31 @@ impl Echo {
         (self.next_number, self.ordered) = (number.checked_add(1)?, self.ordered + cells);
         self.answer_by.take_if(|_| wants_answer);
         (self.due, self.asked) = (self.answer_by, now);
+        self.asks_at = self.next_question(now, pacer, unsent);
         let floor = needed.into_iter().chain(self.open.front().map(|open| open.number)).fold(number, u32::min);
         Some(Question { number, floor, wants_answer })
+    }
+
+    /// When a question is to take a cell of its own, so that cues keep coming.
+    ///
+    /// Among pieces it takes the place of one of their cells. Where they take turns, each cell must leave as its cue comes,
+    /// so no question may be on her link then.
+    fn next_question(&self, now: Stamp, pacer: &Pacer, unsent: usize) -> Option<Stamp> {
+        let cueing = self.cueing?;
+        if let Some((_, [_, last])) = self.train {
+            return (self.next_number <= last).then_some(now);
+        }
+        let due = self.asked + cueing.interval;
+        if !cueing.is_for_pieces() {
+            return Some(due);
+        }
+        let soonest = due.max(pacer.ready_at()).max(now);
+        if !cueing.takes_turns {
+            // The pace counts them, so while no cell waits they must leave most of it to the next piece.
+            return Some(if unsent > 0 { soonest } else { soonest.max(self.asked + cueing.every * IDLE_GAPS) });
+        }
+        let stale = self.open.iter().map(|open| open.left + self.usual_rtt + cueing.oldest);
+        (unsent > 0).then(|| stale.fold(soonest, |at, stale| if stale < at + pacer.gap { at.max(stale) } else { at }))
     }
 
     fn overdue_at(&self, lateness: Duration) -> Option<Stamp> {
@@ -307,6 +376,7 @@ impl Echo {
             && let Some(open) = self.open.pop_front()
         {
             (self.ordered, self.due, self.answer_by) = (self.ordered - open.cells, Some(now), Some(now));
+            self.train = None;
             if open.number >= self.counted {
                 (self.silences, self.counted) = (self.silences + 1, self.next_number);
             }
@@ -316,9 +386,12 @@ impl Echo {
 
     pub fn deadline(&self, pacer: &Pacer, unsent: usize, lateness: Duration) -> Option<Stamp> {
         let cued = self.cue.as_ref().filter(|cue| cue.cells > 0).map(|_| Stamp::default());
-        let is_paced = if self.cueing.is_some() { unsent > 0 && self.cue.is_some() } else { unsent > self.ordered };
-        let cueing = self.cueing.map(|cueing| self.asked + cueing.interval);
-        [cued, is_paced.then(|| pacer.ready_at()), cueing, self.due, self.overdue_at(lateness)]
+        let is_paced = if self.cueing.is_some() {
+            unsent > 0 && self.cue.is_some() && self.train.is_none()
+        } else {
+            unsent > self.ordered
+        };
+        [cued, is_paced.then(|| pacer.ready_at()), self.asks_at, self.due, self.overdue_at(lateness)]
             .into_iter()
             .flatten()
             .min()

@@ -401,8 +401,13 @@ impl ClientCircuit {
     }
 
     /// Under `echo`, has cues come without each request's having to ask.
-    pub fn keep_cueing(&mut self, cueing: Cueing) {
-        self.shared.echo.iter_mut().for_each(|echo| echo.keep_cueing(cueing));
+    pub fn keep_cueing(&mut self, cueing: Cueing, now: Stamp) {
+        self.shared.echo.iter_mut().for_each(|echo| echo.keep_cueing(cueing, now));
+    }
+
+    /// The longest that her link can take for a cell, if a train of questions has shown that since this was last asked.
+    pub fn take_cell_time(&mut self) -> Option<Duration> {
+        self.shared.echo.as_mut()?.cell_time.take()
     }
 
     /// Whether the pace would take over this long to let out the cells that wait ahead of the latest request.

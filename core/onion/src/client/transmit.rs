@@ -5,7 +5,7 @@ use rand::Rng;
 
 use super::flight::Flight;
 use super::pairs::Departure;
-use super::{ClientCircuit, State};
+use super::{ClientCircuit, State, Trip};
 use crate::channel::Channel;
 use crate::crowd::Sent;
 use crate::frame::{Draft, Frame};
@@ -115,6 +115,11 @@ impl ClientCircuit {
             let told = landmark.zip(asking.map(|question| Note::Asking(question.number.to_be_bytes())));
             self.send_draft(now, &mut draft, told, tag, out);
         }
+        // A connection's rate is measured with its questions. That of pieces leaves no room for theirs, or for a rest's.
+        let has_rested = (1..Trip::MAX).contains(&self.told_below);
+        let is_upkeep = has_rested && self.flights.iter().all(Flight::is_probe)
+            || self.shared.echo.iter().any(|echo| echo.cues_pieces());
+        self.upkeep = self.upkeep.saturating_add((question.is_some() && is_upkeep).into());
         match (question, landmark) {
             (Some(question), Some(depth)) => _ = self.onion.tell_relay(depth, Note::Question(question), out),
             (Some(question), None) => {

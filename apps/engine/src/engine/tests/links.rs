@@ -1,5 +1,7 @@
 //! Bulk over links that have a rate, a buffer, a policer or stalls.
 
+mod slow;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -35,6 +37,8 @@ struct Case {
     is_down: bool,
     /// Whether an upload is in keyed pieces, as a file is and a connection is not.
     are_pieces: bool,
+    /// How many times as fast her link is downward.
+    downlink_times: usize,
     seed: u64,
 }
 
@@ -85,6 +89,7 @@ fn link(mbit: f64) -> Case {
         timing: Timing::Own,
         is_down: false,
         are_pieces: false,
+        downlink_times: 1,
         seed: 1,
     }
 }
@@ -146,6 +151,7 @@ impl Bulk {
 
     fn start(mut sim: Sim, case: Case, rtt: Duration) -> Self {
         sim.bottleneck = Some(Bottleneck::new(case.limits, shifted(case.seed)));
+        sim.downlink_times = case.downlink_times;
         sim.in_order = case.keeps_order.then(Default::default);
         sim.last_mile.1 = Duration::from_secs_f64(case.jitter_ms / 1e3);
         sim.offer_request(Request::Stream { id: 1, step: Step::Open { host: "inbox".into(), port: UPLOAD_PORT } });
@@ -561,6 +567,8 @@ fn field() {
         ("bursts", Case { bursts_per_s: 15.0, ..radio(50.0, 0.05, 0.005, 0.0) }, 11.0, 6),
         ("policed", radio(300.0, 0.05, 0.0, 0.0).within(|it| it.policer_mbit = Some(2.0)), 38.0, 20),
         ("slow", radio(0.5, 0.05, 0.0, 0.0), 38.0, 40),
+        ("slow-tight", radio(0.6, 0.05, 0.0, 0.0), 9.0, 60),
+        ("dsl-tight", radio(2.0, 0.05, 0.0, 0.0), 6.0, 20),
         ("dsl", radio(2.0, 0.05, 0.0, 0.0), 20.0, 20),
         ("fast", radio(200.0, 0.05, 0.0, 0.0), 20.0, 4),
     ];
@@ -678,13 +686,6 @@ fn known_issue_a_file_takes_half_of_a_mobile_link_under_echo() {
     let mobile = Case { timing: Timing::Echo, loss: 0.01, jitter_ms: 4.0, keeps_order: true, ..link(15.0) };
     let (share, _) = upload_for(15, Case { slack_ms: 24.0, ..mobile }.within(|it| it.stalls_per_s = 0.5));
     assert!(share >= 0.5, "a known issue: {share}");
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_under_echo_a_slow_link_with_little_slack_spoils_under_a_tenth_of_a_file() {
-    let (_, unproved) = upload_for(60, Case { timing: Timing::Echo, slack_ms: 20.0, ..link(0.5) });
-    assert!(unproved < 0.1, "a known issue: {unproved}");
 }
 
 #[test]
