@@ -13,6 +13,7 @@ With the directory stopped for 22 or 25 s, every survey ended, in 2 of 2 runs.
 
 **Fix.** The old process follows the directory until it is stopped, with about a call a second. A new replica notes those calls in its first 20 s, and tells the new process the time of the last.
 That stands for the reading that 0.9.0 would have taken, if the new process began within 10 s of it and the replica's uptime does not accuse. Every new program marks its calls, so a sleeper cannot vouch for itself.
+That [opened a false proof](sleeper-keeps-survey-through-upgrade.md), so a call now counts only on a machine with a counter. On others this cause is still open: `known_issue_a_quick_upgrade_keeps_a_survey_with_no_counter`.
 And a reading of 0.9.0 now counts as 2 s wide at most. The bound on a sleep rests on its other end, so that hides none.
 
 | Option | Why not |

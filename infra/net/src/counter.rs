@@ -37,6 +37,11 @@ impl Count {
         let counted_ns = other.ticks.wrapping_sub(self.ticks) as i64 as f64 * self.ns_per_tick;
         (counted_ns - passed_ns).abs() <= TOLERANCE_NS + passed_ns.abs() * RATE_ERROR
     }
+
+    /// Whether the counter began after the clock did, which takes a sleep in this boot.
+    pub fn has_started_anew(self) -> bool {
+        self.ticks as f64 * self.ns_per_tick + TOLERANCE_NS < self.raw_ns as f64 * (1.0 - RATE_ERROR)
+    }
 }
 
 /// From now on, this process's stamps show a sleep once the two are out of step. `None` if the raw clock has another source.
@@ -100,6 +105,7 @@ mod tests {
         let year_s = 365 * 86_400;
         let later = [at(120, 100), at(120 + year_s, 100 + year_s), at(30, 110), at(30, year_s), at(137, 110)];
         assert_eq!(later.map(|it| at(120, 100).is_in_step_with(it)), [true, true, false, false, false]);
+        assert_eq!(later.map(Count::has_started_anew), [false, false, true, true, false]);
     }
 
     #[test]

@@ -122,14 +122,20 @@ impl Timekeeping {
         let others = Vec::from_iter(anchors.iter().copied().filter(|key| *key != self.key));
         let verdict = self.logbook.as_mut().map(|own| {
             // The counter can only accuse, since a hypervisor stops it together with the clock.
-            if self.start.count.zip(own.count).is_some_and(|(now, earlier)| !now.is_in_step_with(earlier)) {
+            let shows_a_sleep = |now: Count| match own.count {
+                Some(earlier) => !now.is_in_step_with(earlier),
+                // An earlier release noted no count, and could miss a sleep at any time since the boot.
+                None => self.is_inherited && now.has_started_anew(),
+            };
+            if self.start.count.is_some_and(shows_a_sleep) {
                 return Verdict::Over { is_accused: true };
             }
             let (others, is_inherited) = (&others, self.is_inherited);
             if is_inherited {
                 own.ties.extend(evidence::ties_by_uptime(own, round));
                 let evidence = Evidence { own, round, others, has_asked_all, is_inherited };
-                for tie in evidence.ties_by_last_calls(self.start.ms) {
+                // A call says nothing of a sleep before it, so only the counter can rule that out.
+                for tie in self.start.count.map(|_| evidence.ties_by_last_calls(self.start.ms)).unwrap_or_default() {
                     replace(&mut own.ties, tie);
                 }
             }

@@ -153,6 +153,8 @@ fn a_quick_upgrade_keeps_the_survey_of_an_anchor_that_followed_a_new_replica_unt
         let upgrade = [before, &each(Restart, REPLICAS), after, &[Stop(0), Rounds(1)]].concat();
         upgrade.into_iter().for_each(|event| _ = model.undergo(event));
         let mut model = model.upgraded();
+        // They show nothing of the sleeps, so the replicas must.
+        model.fit_counters();
         let alone = surveyed_after(&mut model, &[&[Start(0)]])[0];
         assert_eq!(surveyed_after(&mut model, &[&each(Start, ANCHORS)]), [alone, true, true]);
         alone
@@ -174,6 +176,36 @@ fn an_upgrade_for_which_the_directory_was_down_a_while_ends_only_a_sleepers_surv
     events.concat().into_iter().for_each(|event| _ = model.undergo(event));
     let mut model = model.upgraded_after_asking_for(30_000);
     assert_eq!(surveyed_after(&mut model, &[&each(Start, ANCHORS)]), [false, true, true]);
+}
+
+/// The first anchor sleeps until the replicas have restarted, and 0.9.0 then runs on there until its upgrade.
+fn misses_a_sleep_before_the_upgrade(mut model: Model<released::Released>, awake: Event) -> bool {
+    let events = [&[Sleep(0, HOUR_S)][..], &each(Restart, REPLICAS), &[awake], &each(Stop, ANCHORS)];
+    events.concat().into_iter().for_each(|event| _ = model.undergo(event));
+    let mut model = model.upgraded();
+    each(Start, ANCHORS).into_iter().chain([Rounds(30)]).any(|event| model.undergo(event).is_some())
+}
+
+#[test]
+fn a_counter_shows_the_sleep_that_the_earlier_release_missed_and_no_call_counts_without_one() {
+    assert!(!misses_a_sleep_before_the_upgrade(Model::with_counters(1), Follow(1)));
+    assert!(!misses_a_sleep_before_the_upgrade(Model::with_counters(1), Rounds(2)));
+    assert!(!misses_a_sleep_before_the_upgrade(Model::new(1), Follow(1)));
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_sleep_that_the_earlier_release_missed_shows_with_no_counter() {
+    assert!(!misses_a_sleep_before_the_upgrade(Model::new(1), Rounds(2)), "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_quick_upgrade_keeps_a_survey_with_no_counter() {
+    let mut model = Model::<released::Released>::new(1);
+    let upgrade = [&each(Restart, REPLICAS)[..], &[Wait(6), Follow(1), Stop(0), Rounds(1)]].concat();
+    upgrade.into_iter().for_each(|event| _ = model.undergo(event));
+    assert!(surveyed_after(&mut model.upgraded(), &[&[Start(0)]])[0], "a known issue");
 }
 
 #[test]

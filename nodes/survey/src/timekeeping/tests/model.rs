@@ -212,7 +212,11 @@ impl<R: Rules> Model<R> {
     }
 
     pub fn with_counters(seed: u64) -> Self {
-        Self::founded(seed, |model| model.machines.iter_mut().for_each(|it| it.ticks = Some(it.now_ms)))
+        Self::founded(seed, Self::fit_counters)
+    }
+
+    pub fn fit_counters(&mut self) {
+        self.machines.iter_mut().for_each(|it| it.ticks = Some(it.now_ms));
     }
 
     fn founded(seed: u64, change: impl FnOnce(&mut Self)) -> Self {
@@ -243,21 +247,10 @@ impl<R: Rules> Model<R> {
     pub fn with_files<N: Rules>(self, read: impl Fn(&Machine<R::File>) -> N::File) -> Model<N> {
         let Self { machines, replicas, surveys, random, .. } = self;
         let machines = Vec::from_iter(machines.into_iter().map(|machine| {
-            let Machine { key, clock, boot, now_ms, is_dozing, has_moved, is_drowsy, was_unlisted, .. } = machine;
+            let Machine { key, clock, boot, now_ms, ticks, is_dozing, has_moved, is_drowsy, was_unlisted, .. } =
+                machine;
             let file = Some(read(&machine));
-            Machine {
-                key,
-                clock,
-                boot,
-                now_ms,
-                ticks: None,
-                file,
-                copy: None,
-                is_dozing,
-                has_moved,
-                is_drowsy,
-                was_unlisted,
-            }
+            Machine { key, clock, boot, now_ms, ticks, file, copy: None, is_dozing, has_moved, is_drowsy, was_unlisted }
         }));
         Model { processes: machines.iter().map(|_| None).collect(), machines, replicas, surveys, random }
     }
