@@ -53,9 +53,9 @@ fn she_joins_sends_travels_and_is_told_what_is_wrong() {
     assert!(ana(&network, &["position", "Paris, FR"]).ok().contains("Paris"));
     assert!(ana(&network, &["doctor", "--service", "echo"]).ok().contains("ready"));
 
-    let sent = network.send("ana", "harbour", "<b>héllo</b>");
+    let (began, sent) = (Instant::now(), network.send("ana", "harbour", "<b>héllo</b>"));
     assert!(sent.err.contains("Proved and saved"), "{sent:?}");
-    assert_speed(&sent.err, "(at any speed)", "(in fibre)");
+    assert_speed(began, &sent.err, "(at any speed)", "(in fibre)");
     assert_eq!(sent.ok(), "<b>héllo</b>");
     let (send, long) = (["send", "--home", "ana", "--service", "echo", "--story", "harbour"], "long ".repeat(13_000));
     assert_eq!(fed(&network, &send, long.as_bytes()).ok(), long);
@@ -226,10 +226,11 @@ fn a_reporter_can_choose_echo_on_a_steady_machine_and_an_audit_can_require_it() 
     network.run(&["verify", "b", "--network", "editor/network.toml"]).fails(1, "own clock");
 
     assert!(ana(&network, &["settings", "--echo"]).ok().contains("Timing: echo"));
+    let began = Instant::now();
     network.prove("ana", "echo", "hello");
     assert!(audit("echo").ok().contains("echo is required"));
     let said = network.run(&["verify", "b", "--network", "editor/network.toml"]).ok();
-    assert_speed(&said, "1 Proved at any speed, and 0", "0 Proved at any speed, and 1");
+    assert_speed(began, &said, "1 Proved at any speed, and 0", "0 Proved at any speed, and 1");
 }
 
 #[test]

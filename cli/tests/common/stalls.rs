@@ -81,11 +81,10 @@ pub fn was_delayed_since(then: Instant) -> bool {
     DELAYS.has_seen_one_since(then)
 }
 
-/// On loopback a proof holds at any speed, unless a delay has rightly left it to hold only in fibre.
+/// On loopback a proof holds at any speed, unless a stall since it was `sent` has rightly left it to hold only in fibre.
 #[track_caller]
-pub fn assert_speed(said: &str, at_any_speed: &str, in_fibre: &str) {
-    let was_delayed = DELAYS.last.lock().unwrap().is_some();
-    assert!(said.contains(at_any_speed) || was_delayed && said.contains(in_fibre), "{said}");
+pub fn assert_speed(sent: Instant, said: &str, at_any_speed: &str, in_fibre: &str) {
+    assert!(said.contains(at_any_speed) || STALLS.has_seen_one_since(sent) && said.contains(in_fibre), "{said}");
 }
 
 /// Runs a reporter's command that must succeed, and again while it fails on a machine that is seen to stall. Returns the

@@ -5,7 +5,7 @@ use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use alibi_base::{Hash, Home, Identity, files};
 use alibi_client::{Client, Reporter};
@@ -182,7 +182,7 @@ fn killed_in_mid_upload(room: &mut Newsroom) -> (Gate, String) {
 
 #[test]
 fn an_item_that_is_killed_in_mid_upload_resumes_to_all_content_proved() {
-    let mut room = Newsroom::start();
+    let (mut room, began) = (Newsroom::start(), Instant::now());
     let (gate, item) = killed_in_mid_upload(&mut room);
     gate.open();
     let senders = send_to_the_end(&room, "");
@@ -192,7 +192,7 @@ fn an_item_that_is_killed_in_mid_upload_resumes_to_all_content_proved() {
     assert!(facts["content"] == "proved" && facts["attempts"]["unclosed"].as_u64() > Some(0), "{facts}");
     let verify = format!("verify edna-items/{item}/certificate.json --network edna/network.toml --file film");
     let said = room.run(&verify).ok();
-    assert_speed(&said, "all content Proved at any speed; at least ", "all content Proved in fibre; at least ");
+    assert_speed(began, &said, "all content Proved at any speed; at least ", "all content Proved in fibre; at least ");
 }
 
 #[test]
