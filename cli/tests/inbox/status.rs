@@ -290,6 +290,23 @@ fn an_older_releases_items_are_missed_if_lost_and_copied_to_new_stores() {
 }
 
 #[test]
+#[should_panic(expected = "a known issue")]
+fn known_issue_a_dead_inbox_with_items_fails_status_although_no_reporter_is_left() {
+    let mut bureau = Bureau::new();
+    bureau.start_inbox(&[]);
+    bureau.network.join("ana");
+    bureau.store("send", "news");
+    bureau.network.run(&["admin", "revoke", "ana"]).ok();
+    bureau.network.kill("inbox");
+    let ran = eventually("all else has settled", || {
+        let ran = bureau.network.run(&["status", "--json"]);
+        let is_settled = ran.code == Some(0) || ran.out.contains("\"reporters\":0") && ran.out.contains("inbox_down");
+        if is_settled { Ok(ran) } else { Err(ran) }
+    });
+    assert_eq!(ran.code, Some(1), "a known issue");
+}
+
+#[test]
 fn through_the_proxy_a_message_goes_on_the_roll_and_nobody_can_call_it() {
     let mut bureau = Bureau::new();
     bureau.start_inbox(&[]);
