@@ -107,6 +107,16 @@ pub enum Refusal {
          tell the operator if it lasts"
     )]
     AnchorDown,
+    #[error("the network is full, and the bureau has asked everybody to send less; try again shortly")]
+    Crowded,
+    #[error(
+        "answers are coming too late to prove anything. Your connection or the network may be full; try again shortly"
+    )]
+    CircuitLate,
+    #[error("an earlier reply is overdue. Your connection or the network may be full; try again shortly")]
+    ReplyOverdue,
+    #[error("earlier round trips may yet go Unproved, and your count allows no more; try again shortly")]
+    AwaitsVerdicts,
 }
 
 impl Refusal {

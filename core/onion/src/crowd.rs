@@ -1,16 +1,19 @@
 //! Congestion control for thousands of clients who each send too seldom to learn much by themselves.
 //!
 //! A client's cell says when it left. So her endpoint sees which cells were held up, and learns within a tenth of a second
-//! of a queue that many circuits share. Its own cells then tell each client what *share* of her usual rate to send.
+//! of a queue that many reporters share. Its own cells then tell each client what *share* of her usual rate to send.
 //!
-//! Only a queue that threatens proofs begins a limit, or takes the whole rate below what is usually carried. Slighter delays
-//! come first as a network fills, so they stop the share's growth short of the next such queue.
+//! Jitter and a host's stalls hold cells up too, however few there are. So the endpoint keeps a *floor*: the delay that it has
+//! had with no limit, or that a deep cut has not shortened. Only what is over the floor is a queue.
 //!
-//! All of this is advice, and enters no round trip's times. See `journal/the-endpoint-sees-the-crowd.md`.
+//! A queue cuts the share, and without one it grows ever faster until the limit ends.
+//!
+//! All of this is advice, and enters no round trip's times. See `journal/a-limit-that-ends.md`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use alibi_base::Stamp;
+use alibi_base::{PublicKey, Stamp};
 use serde::{Deserialize, Serialize};
 
 /// Two clocks drift apart by less than one part in this many.
@@ -19,32 +22,29 @@ const DRIFT_PART: u32 = 2_000;
 const SHIFT: (u32, u8) = (100_000, 3);
 /// A full network goes on delivering. So if no cell at all comes for this long, those that then come late met a stall.
 const SILENCE: Duration = Duration::from_millis(200);
-/// A poll closes once it is this old and has so many votes. Each circuit has one.
-const QUORUMS: [(Duration, u32); 2] = [(Duration::from_millis(100), 12), (Duration::from_millis(700), 4)];
+/// A poll closes once it is this old and has so many votes. Each reporter has one.
+const QUORUMS: [(Duration, usize); 2] = [(Duration::from_millis(100), 12), (Duration::from_millis(700), 4)];
 /// A poll that lacks its quorum for this long shows that there is no crowd.
 const LONGEST_POLL: Duration = Duration::from_secs(3);
-/// The parts of a poll's votes that may be late while the share grows, and that show a queue.
-const LATE_PART: f32 = 0.2;
-const QUEUED_PART: f32 = 0.3;
-/// The times over which the late part, the rate of cells and their usual rate are taken.
+/// A poll shows the delay that over this part of its votes have had.
+const LATE_PART: f32 = 0.3;
+/// The parts of a whole queue that it aims for, that clients are told of, and that a storm never lets up from.
+/// Delays come first as a network fills, so the first stops the share's growth short of a whole one.
+const LEVELS: [f32; 3] = [0.13, 0.3, 0.8];
+/// The times over which it takes the queue, and the effect of a share.
 const LATELY_S: f32 = 0.3;
-const RATE_S: f32 = 0.5;
-const USUAL_S: f32 = 8.0;
-/// A queue takes the share down to this at once. It then stays for the time that clients take to hear of it.
-const FIRST_SHARE: f32 = 1.0;
-const SETTLING_S: f32 = 1.5;
-/// It stays above the first of these, and the limit ends at the second.
-const SHARES: [f32; 2] = [0.4, 3.9];
+const TRIAL_S: f32 = 3.0;
+/// The times over which it takes the floor with no deep cut, and in a storm.
+const FLOOR_S: [f32; 2] = [8.0, 60.0];
+/// No higher floor leaves enough proofs to be worth keeping to.
+const MOST_FLOOR: f32 = 3.0;
+/// The least share, that below which a cut is deep, and that at which the limit ends.
+const SHARES: [f32; 3] = [0.4, 0.85, 2.5];
 const SHARE_UNIT: f32 = 1.0 / 64.0;
-/// How fast it grows each second while no vote is late, and how much faster for each second that the network has been clear.
-const GROWTH: f32 = 0.012;
-const HASTE: f32 = 0.002;
-/// How fast it falls at most.
-const FALL: f32 = 0.06;
-/// How fast it grows for each part of the usual rate that is unused, once a queue has been gone for so long.
-const RECOVERY: f32 = 2.0;
-const DRAINED_S: f32 = 1.0;
-/// What is held back from the share while every vote is late, so that the queue drains.
+/// The most by which it grows and falls each second, as parts of itself.
+const GROWTH: f32 = 0.2;
+const FALL: f32 = 0.1;
+/// What is held back from the share in a whole queue, so that it drains.
 const DRAINING: f32 = 0.4;
 
 /// When a client's cell left.
@@ -58,9 +58,9 @@ pub struct Sent {
 /// How much longer than its circuit's quickest a cell may take to reach the endpoint.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tolerance {
-    /// Past this it is *late*, which her link's jitter does not explain.
+    /// Her link's jitter explains this much.
     pub jitter_us: u16,
-    /// Past this it is *queued*, and its proof is in danger.
+    /// Past this its proof is in danger. Delays are counted in this unit.
     pub slack_us: u16,
 }
 
@@ -69,7 +69,7 @@ pub struct Tolerance {
 pub struct Advice {
     /// Zero is no limit.
     share: u8,
-    /// Whether many circuits are queued just now.
+    /// Whether many reporters are queued just now.
     pub is_queued: bool,
 }
 
@@ -87,15 +87,19 @@ impl Advice {
 /// What an endpoint knows of one circuit's way to it.
 #[derive(Default)]
 pub(crate) struct Voter {
+    /// Whose vote it casts. A guest has none.
+    reporter: Option<PublicKey>,
     /// The least that her cells' times have been behind their arrivals, as of the latest.
     least: Option<(u32, Stamp)>,
     /// The delay that its latest late votes have had, and how many.
     level: (u32, u8),
-    /// The latest poll that it has voted in.
-    poll: Option<u32>,
 }
 
 impl Voter {
+    pub fn new(reporter: Option<PublicKey>) -> Self {
+        Self { reporter, ..Self::default() }
+    }
+
     /// A circuit's first cell shows none.
     fn delay_us(&mut self, sent_us: u32, now: Stamp) -> Option<u32> {
         let behind_us = ((now.raw_ns / 1_000) as u32).wrapping_sub(sent_us);
@@ -107,7 +111,7 @@ impl Voter {
     }
 
     /// A queue grows or drains, so a delay that stays the same is taken for the least from then on.
-    fn is_late(&mut self, delay_us: u32, jitter_us: u32) -> bool {
+    fn unless_shift(&mut self, delay_us: u32, jitter_us: u32) -> u32 {
         let (level_us, count) = self.level;
         self.level = match delay_us > jitter_us {
             true if level_us.abs_diff(delay_us) <= jitter_us / 2 && delay_us < SHIFT.0 => (level_us, count + 1),
@@ -117,19 +121,17 @@ impl Voter {
         if self.level.1 == SHIFT.1 {
             self.least.iter_mut().for_each(|(least_us, _)| *least_us = least_us.wrapping_add(delay_us));
             self.level = (0, 0);
+            return 0;
         }
-        self.level.1 > 0
+        delay_us
     }
 }
 
 #[derive(Default)]
 struct Poll {
-    number: u32,
     opened: Stamp,
-    cells: u32,
-    votes: u32,
-    late: u32,
-    queued: u32,
+    /// The delay of each reporter's first cell.
+    votes: BTreeMap<PublicKey, f32>,
 }
 
 /// What all of an endpoint's circuits show.
@@ -139,22 +141,14 @@ pub(crate) struct Crowd {
     heard: Stamp,
     silence: [Stamp; 2],
     poll: Poll,
-    /// The part of the votes that were late, lately.
-    late: f32,
-    /// Whether the latest poll showed a queue, and how long ago one last did.
-    is_queued: bool,
-    drained_s: f32,
-    /// The cells a second, now and usually.
-    rate: f32,
-    usual_rate: f32,
-    limit: Option<Limit>,
-}
-
-struct Limit {
-    share: f32,
-    age_s: f32,
-    /// For how long few votes have been late.
-    clear_s: f32,
+    /// The delay that load does not cause.
+    floor: f32,
+    /// How much of a queue the latest poll showed, and the polls lately. The floor is 0, and a whole one is 1.
+    latest: f32,
+    queue: f32,
+    /// How clear of a queue it has been for a while, from 0 to 1.
+    calm: f32,
+    share: Option<f32>,
 }
 
 /// Moves a mean that remembers about `over_s` toward a value that has held for so many seconds.
@@ -164,28 +158,26 @@ fn follow(mean: &mut f32, value: f32, seconds: f32, over_s: f32) {
 
 impl Crowd {
     pub fn hear(&mut self, voter: &mut Voter, Sent { at_us, tolerance }: Sent, now: Stamp) {
+        let Some(reporter) = voter.reporter else { return };
         if self.heard + SILENCE < now {
             self.silence = [self.heard, now];
         }
         self.heard = self.heard.max(now);
         let delay_us = voter.delay_us(at_us, now).filter(|&delay_us| !self.was_stalled(delay_us, now));
         let poll = &mut self.poll;
-        poll.cells += 1;
-        if let Some(delay_us) = delay_us
-            && voter.poll.replace(poll.number) != Some(poll.number)
-        {
-            let is_late = voter.is_late(delay_us, tolerance.jitter_us.into());
-            poll.votes += 1;
-            poll.late += u32::from(is_late);
-            poll.queued += u32::from(is_late && delay_us > tolerance.slack_us.into());
+        if let Some(delay_us) = delay_us {
+            poll.votes.entry(reporter).or_insert_with(|| {
+                voter.unless_shift(delay_us, tolerance.jitter_us.into()) as f32 / f32::from(tolerance.slack_us.max(1))
+            });
         }
         let age = now.at_least_since(poll.opened);
-        let has_quorum = QUORUMS.iter().any(|&(least_age, votes)| age >= least_age && poll.votes >= votes);
+        let has_quorum = QUORUMS.iter().any(|&(least_age, votes)| age >= least_age && poll.votes.len() >= votes);
         if has_quorum || age >= LONGEST_POLL {
-            let next = Poll { number: poll.number.wrapping_add(1), opened: now, ..Poll::default() };
-            let Poll { cells, votes, late, queued, .. } = std::mem::replace(poll, next);
-            let [late, queued] = [late, queued].map(|count| if has_quorum { count as f32 / votes as f32 } else { 0.0 });
-            self.count(cells, late, queued > QUEUED_PART, age.as_secs_f32());
+            let Poll { votes, .. } = std::mem::replace(poll, Poll { opened: now, ..Poll::default() });
+            let mut delays = Vec::from_iter(votes.into_values());
+            let rank = (delays.len() as f32 * LATE_PART) as usize;
+            let delay = if has_quorum { *delays.select_nth_unstable_by(rank, |a, b| b.total_cmp(a)).1 } else { 0.0 };
+            self.count(delay, age.as_secs_f32());
         }
     }
 
@@ -196,37 +188,39 @@ impl Crowd {
         began.saturating_sub(ended) > delay / 2
     }
 
-    fn count(&mut self, cells: u32, late: f32, is_queued: bool, seconds: f32) {
-        // One poll's queue may have been a stall.
-        let stands = std::mem::replace(&mut self.is_queued, is_queued) && is_queued;
-        self.drained_s = if is_queued { 0.0 } else { self.drained_s + seconds };
-        follow(&mut self.late, late, seconds, LATELY_S);
-        follow(&mut self.rate, cells as f32 / seconds, seconds, RATE_S);
-        // Slight delays may have nothing to do with the load, so they must not wear the usual rate down.
-        if self.late < LATE_PART || is_queued || self.limit.is_none() {
-            follow(&mut self.usual_rate, cells as f32 / seconds, seconds, USUAL_S);
-        }
-        if stands && self.limit.as_ref().is_none_or(|limit| limit.share > FIRST_SHARE) {
-            self.limit = Some(Limit { share: FIRST_SHARE, age_s: 0.0, clear_s: 0.0 });
-        }
-        let Some(limit) = &mut self.limit else { return };
-        let excess = self.late / LATE_PART - 1.0;
-        (limit.age_s, limit.clear_s) =
-            (limit.age_s + seconds, if excess < 0.0 { limit.clear_s + seconds } else { 0.0 });
-        let steering = match excess {
-            ..0.0 => -excess * (GROWTH + HASTE * limit.clear_s),
-            _ if limit.age_s < SETTLING_S => 0.0,
-            _ => -FALL * (excess / 2.0).min(1.0),
+    fn count(&mut self, delay: f32, seconds: f32) {
+        let [aim, _, storm] = LEVELS;
+        // A higher floor varies by more.
+        let whole = 1.0 + 1.5 * self.floor;
+        let earlier = std::mem::replace(&mut self.latest, ((delay - self.floor) / whole).min(1.0));
+        follow(&mut self.queue, self.latest, seconds, LATELY_S);
+        let clear = (1.0 - self.queue / aim).clamp(-1.0, 1.0);
+        follow(&mut self.calm, clear.max(0.0), seconds, TRIAL_S);
+
+        let over_s = match self.share {
+            // What clients send to repair a storm's damage keeps it up for long after a cut.
+            _ if self.queue > storm => FLOOR_S[1],
+            Some(share) if share < SHARES[1] => TRIAL_S,
+            // The share is steering by this delay, so the floor must not creep up to it.
+            Some(_) if self.queue > 0.0 => f32::INFINITY,
+            _ => FLOOR_S[0],
         };
-        // A few clients' rate varies by its root.
-        let unused = (0.95 - (self.rate + self.rate.sqrt()) / self.usual_rate).max(0.0);
-        let recovery = if self.drained_s > DRAINED_S { RECOVERY * unused } else { 0.0 };
-        limit.share = (limit.share * ((steering + recovery) * seconds).exp()).max(SHARES[0]);
-        self.limit.take_if(|limit| limit.share > SHARES[1]);
+        let delay = delay.min(self.floor + whole).min(MOST_FLOOR);
+        follow(&mut self.floor, delay, seconds, over_s);
+
+        // One poll's queue may have been a stall.
+        if earlier.min(self.latest) >= 1.0 {
+            (self.share, self.calm) = (Some(self.share.unwrap_or(1.0).min(1.0)), 0.0);
+        }
+        let steering = clear * if clear > 0.0 { GROWTH * self.calm } else { FALL };
+        let share = self.share.map(|share| (share * (steering * seconds).exp()).max(SHARES[0]));
+        self.share = share.filter(|&share| share < SHARES[2]);
     }
 
     pub fn advice(&self) -> Advice {
-        Advice::new(self.limit.as_ref().map(|limit| limit.share * (1.0 - DRAINING * self.late)), self.is_queued)
+        let share = self.share.map(|share| share * (1.0 - DRAINING * self.queue.max(0.0)));
+        // Clients spare a queue their probes, which only a crowd's is worth.
+        Advice::new(share, share.is_some() && self.latest > LEVELS[1])
     }
 }
 
@@ -246,7 +240,12 @@ mod tests {
 
     impl Scene {
         fn new(circuits: usize) -> Self {
-            let voters = Vec::from_iter((0..circuits).map(|_| Voter::default()));
+            Self::of(circuits, Some)
+        }
+
+        fn of(circuits: usize, reporter: fn(usize) -> Option<usize>) -> Self {
+            let key = |number| PublicKey(StdRng::seed_from_u64(number as u64).random());
+            let voters = Vec::from_iter((0..circuits).map(|circuit| Voter::new(reporter(circuit).map(key))));
             let mut scene =
                 Self { crowd: Crowd::default(), voters, now: Stamp::default(), random: StdRng::seed_from_u64(1) };
             scene.run(30.0, |_| 0..100);
@@ -275,8 +274,8 @@ mod tests {
         let first = scene.run(0.35, |_| 15_000..90_000).unwrap();
         assert!(scene.crowd.advice().is_queued && (0.6..1.0).contains(&first), "{first}");
         assert!(scene.run(8.0, |_| 15_000..90_000) < Some(0.5));
-        assert!(scene.run(6.0, |_| 0..100) > Some(0.7) && !scene.crowd.advice().is_queued);
-        assert_eq!(scene.run(50.0, |_| 0..100), None);
+        assert!(scene.run(6.0, |_| 0..100).is_none_or(|share| share > 0.7) && !scene.crowd.advice().is_queued);
+        assert_eq!(scene.run(20.0, |_| 0..100), None);
     }
 
     #[test]
@@ -285,21 +284,28 @@ mod tests {
         assert_eq!(Scene::new(3).run(20.0, |_| 50_000..900_000), None);
     }
 
-    /// The endpoint does not know whose a circuit is.
     #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_one_reporter_with_a_third_of_the_circuits_limits_nobody() {
-        let share = Scene::new(300).run(20.0, |circuit| if circuit < 100 { 50_000..900_000 } else { 0..100 });
-        assert_eq!(share, None, "a known issue");
+    fn one_reporter_or_guests_with_most_of_the_circuits_limit_nobody() {
+        let share = |reporter| Scene::of(300, reporter).run(20.0, |it| if it < 250 { 50_000..900_000 } else { 0..100 });
+        assert_eq!([share(|it| Some(it.max(249))), share(|it| (it >= 250).then_some(it))], [None; 2]);
+        assert!(share(Some).is_some());
     }
 
     /// As on a host that takes cores from the machine.
     #[test]
-    #[should_panic(expected = "a known issue")]
-    fn known_issue_a_limit_ends_under_delays_that_less_load_does_not_shorten() {
-        let mut scene = Scene::new(300);
-        assert!(scene.run(1.0, |_| 15_000..90_000).is_some());
-        assert_eq!(scene.run(120.0, |_| 0..4_000), None, "a known issue");
+    fn a_limit_ends_under_delays_that_less_load_does_not_shorten() {
+        for (most_us, seconds) in [(4_000, 60.0), (12_000, 60.0), (40_000, 120.0)] {
+            let mut scene = Scene::new(300);
+            assert!(scene.run(1.0, |_| 15_000..90_000).is_some());
+            assert_eq!(scene.run(seconds, |_| 0..most_us), None, "{most_us}");
+            // A real queue on top of them begins the next.
+            assert!(scene.run(0.5, |_| 150_000..400_000).is_some(), "{most_us}");
+        }
+    }
+
+    #[test]
+    fn a_storm_never_passes_for_the_floor() {
+        assert!(Scene::new(300).run(120.0, |_| 100_000..900_000).is_some_and(|share| share < 0.3));
     }
 
     #[test]
@@ -320,12 +326,12 @@ mod tests {
     fn slight_delays_do_not_wear_the_rate_down_after_a_queue() {
         let mut scene = Scene::new(300);
         scene.run(1.0, |_| 15_000..90_000);
-        assert!(scene.run(120.0, |_| 0..9_000) > Some(0.75));
+        assert!(scene.run(120.0, |_| 0..9_000).is_none_or(|share| share > 0.75));
     }
 
     #[test]
     fn a_longer_route_for_all_is_soon_taken_for_no_queue() {
         let mut scene = Scene::new(300);
-        assert!(scene.run(5.0, |_| 20_000..20_300) > Some(0.9) && !scene.crowd.advice().is_queued);
+        assert!(scene.run(5.0, |_| 20_000..20_300).is_none_or(|share| share > 0.9) && !scene.crowd.advice().is_queued);
     }
 }

@@ -105,7 +105,8 @@ impl Reception {
     pub fn new(key: PublicKey, keys: NodeKeys, admissions: Admissions, random: &mut impl CryptoRng) -> Self {
         let (senders, retries, look_at) = Default::default();
         let (peers, circuit_key) = (Peers::new(&keys), keys.circuit_key());
-        let circuits = Endpoint::new(keys, Limits::default(), random);
+        let circuits = Endpoint::new(keys, Limits::default(), random)
+            .with_votes(|caller: &Caller| caller.admission.map(|_| caller.key));
         Self {
             key,
             circuit_key,

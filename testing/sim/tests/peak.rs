@@ -90,9 +90,27 @@ fn half_the_clients_on_echo_prove_about_as_much() {
 }
 
 #[test]
-fn a_machine_with_room_loses_little_to_a_host_that_steals_a_fifth() {
+fn a_machine_with_room_loses_little_without_a_fifth_of_its_capacity() {
     let [calm, robbed] = [3.0, 0.8 * 3.0].map(|times| per_s(&run(&twin("peak"), machine(times)), 0..20));
     assert!(robbed > 0.9 * calm, "{robbed} against {calm}");
+}
+
+#[test]
+fn a_host_that_stalls_its_cores_for_a_fifth_of_the_time_leaves_most_of_the_rate() {
+    let (world, machine) = (twin("peak"), machine(3.0));
+    let [calm, robbed] = [0, 20].map(|stolen_percent| run(&world, Transit { stolen_percent, ..machine }));
+    println!("{:?}\n{:?}\n{:?}", calm.in_time_by_second, robbed.in_time_by_second, robbed.refusal_reasons);
+    assert!(per_s(&robbed, 0..20) > 0.8 * per_s(&calm, 0..20));
+}
+
+#[test]
+fn delays_that_no_load_causes_bring_no_limit() {
+    let mut world = twin("peak");
+    let bureau = world.clients[0].endpoint;
+    world.clients.iter_mut().for_each(|client| client.endpoint = bureau);
+    let report = run(&world, Transit { transit_us: 6_000, ..Transit::default() });
+    println!("{:?} {:?}", report.in_time_by_second, report.refusal_reasons);
+    assert!(per_s(&report, 0..20) > 20.0 && !report.refusal_reasons.contains_key("Crowded"));
 }
 
 #[test]
@@ -108,6 +126,7 @@ fn known_issue_a_burst_leaves_nine_tenths_of_the_rate_in_every_five_seconds() {
 #[test]
 fn twice_the_load_proves_more_than_before_in_every_five_seconds_and_holds_few_back_for_too_long() {
     let report = run(&twin("peak-double"), machine(2.0));
+    println!("{:?} {:?}", report.in_time_by_second, report.waits.held_p99_ms);
     let before = per_s(&report, 0..4);
     assert!((5..=15).all(|at| per_s(&report, at..at + 5) > 0.9 * before) && per_s(&report, 15..20) > before);
     let packets = &report.more["packets_per_round_trip"];

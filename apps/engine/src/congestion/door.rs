@@ -1,9 +1,10 @@
 //! How many messages a client lets out in a crowd, and which she refuses at once.
 //!
-//! She is in a *crowd* while her endpoint [advises a share](alibi_onion::crowd) and she has lately met a queue herself. So
-//! a queue that is only hers limits nothing, and nor does one that is only others'. She then sends that share of her usual
-//! rate, and a little more. Her usual rate follows what she sends. So the little more is all that a light sender needs,
-//! and the heaviest give way to the rest until all are level.
+//! She joins a *crowd* when her endpoint [advises a share](alibi_onion::crowd) and she has lately met a queue herself, and
+//! leaves it when that advice ends. So a queue that is only hers limits nothing, and nor does one that is only others'.
+//!
+//! In a crowd she sends that share of her usual rate, and a little more. Her usual rate then rises with what she sends, but
+//! does not fall, lest a cut feed itself. So light senders gain on the heaviest, as the share falls to make room for them.
 
 use std::time::Duration;
 
@@ -11,22 +12,21 @@ use alibi_base::Stamp;
 use alibi_onion::crowd::Advice;
 use rand::Rng;
 
+use super::queues::REMEMBERED;
 use crate::turn::Turn;
 
 /// The time over which her usual rate is taken, and the little more.
 const USUAL_S: f32 = 16.0;
 const MORE_PER_S: f32 = 0.3;
-/// The messages that may leave together, beside a quarter of a second's, and the most that a shared queue leaves her.
+/// The messages that may leave together, beside a quarter of a second's.
 const AT_ONCE: f32 = 2.0;
-const MOST_LEFT: f32 = 1.0;
 const MOST_DEBT: f32 = 0.7;
 /// How long a message waits in a crowd, unless it is her newest.
-const PATIENCE_S: f32 = 0.5;
-/// She heeds her endpoint for so long after a queue of her own.
-const HEEDS: Duration = Duration::from_secs(60);
-/// While the load does not fit, the share stays under this. It then takes half a minute to grow out of the limit.
-const FULL_BELOW: f32 = 1.1;
-/// Once the load fits, clients build the standbys that they have put off over this time. All at once would queue again.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// She *overflows* while her messages are refused at least this often. Each then leaves or is refused at once, since another
+/// will be in time for the next turn.
+const STEADY_GAP: Duration = Duration::from_millis(200);
+/// Once a crowd is over, clients build the standbys that they have put off over this time. All at once would queue again.
 const STANDBYS_OVER: Duration = Duration::from_secs(30);
 /// After her program was stopped, she keeps to this share for so many times as long, up to this.
 const AFTER_A_STALL: (f32, u32, Duration) = (1.5, 4, Duration::from_secs(4));
@@ -37,14 +37,17 @@ pub struct Door {
     /// The messages that she has taken in her usual time, and how much of that time has passed since the first.
     taken: f32,
     seconds: f32,
+    /// Those that she had taken when she joined the crowd.
+    least_taken: f32,
     /// Those that may leave now, if there is a limit. Below zero it is a debt.
     cells: f32,
     advice: Advice,
     is_advice_new: bool,
     heeds_until: Stamp,
     stalled_until: Stamp,
-    /// When she last heard that the network is full, and for how long after that she builds no standby.
-    full_at: Option<Stamp>,
+    refused_at: Option<Stamp>,
+    /// When she last heard that she is in a crowd, and for how long after that she builds no standby.
+    crowded_at: Option<Stamp>,
     standby_wait: Duration,
 }
 
@@ -57,13 +60,8 @@ impl Door {
         self.share_in_a_crowd(now).is_some()
     }
 
-    /// Whether she is in one, and its load does not fit yet.
-    pub fn is_network_full(&self, now: Stamp) -> bool {
-        self.share_in_a_crowd(now).is_some_and(|share| share < FULL_BELOW)
-    }
-
     pub fn affords_standby(&self, now: Stamp) -> bool {
-        !self.is_network_full(now) && self.full_at.is_none_or(|then| then + self.standby_wait <= now)
+        !self.is_in_a_crowd(now) && self.crowded_at.is_none_or(|then| then + self.standby_wait <= now)
     }
 
     /// Whether her endpoint's latest word was of a queue that many share.
@@ -90,7 +88,10 @@ impl Door {
         self.cells = self.limit(now).map_or(AT_ONCE, |per_s| (self.cells + seconds * per_s).min(AT_ONCE + per_s / 4.0));
         let kept = (-seconds / USUAL_S).exp();
         self.seconds = if self.taken > 0.0 { self.seconds * kept + USUAL_S * (1.0 - kept) } else { 0.0 };
-        (self.taken, self.updated) = (self.taken * kept, now);
+        if !self.is_in_a_crowd(now) {
+            self.least_taken = self.taken * kept;
+        }
+        (self.taken, self.updated) = ((self.taken * kept).max(self.least_taken), now);
     }
 
     /// How long until so many more may have left.
@@ -100,8 +101,8 @@ impl Door {
 
     pub fn advised(&mut self, advice: Advice, now: Stamp) {
         self.is_advice_new = true;
-        if self.is_network_full(now) {
-            self.full_at = Some(now);
+        if self.is_in_a_crowd(now) {
+            (self.crowded_at, self.heeds_until) = (Some(now), now + REMEMBERED);
         }
         if advice != self.advice {
             self.update(now);
@@ -111,13 +112,13 @@ impl Door {
 
     pub fn met_queue(&mut self, turn: &mut Turn) {
         self.update(turn.now);
-        self.heeds_until = turn.now + HEEDS;
+        self.heeds_until = turn.now + REMEMBERED;
         if self.standby_wait.is_zero() && self.advice.share().is_some() {
             self.standby_wait = turn.shared.random.random_range(Duration::ZERO..STANDBYS_OVER);
         }
         // What all have saved up would leave together, and fill the queue again.
         if self.is_queue_shared() {
-            self.cells = self.cells.min(turn.shared.random.random_range(0.0..MOST_LEFT));
+            self.cells = self.cells.min(turn.shared.random.random_range(0.0..1.0));
         }
     }
 
@@ -133,19 +134,33 @@ impl Door {
         (self.heeds_until, self.stalled_until) = Default::default();
     }
 
-    /// Takes a message, behind so many that wait. Returns whether it is to wait too. A lone one always waits for its turn.
-    /// One that is refused counts toward her usual rate too, while she has no circuit or that is still being learnt.
+    /// Takes a message, behind so many that wait. Returns whether it is to wait too. A lone one does, unless she overflows.
+    /// One that is refused counts toward her usual rate too, while she has no circuit or the rate is still being learnt.
     pub fn admits(&mut self, waiting: usize, has_circuit: bool, now: Stamp) -> bool {
         self.update(now);
-        let is_soon = |patience| waiting == 0 || self.wait_for(1.0 + waiting as f32, now) <= patience;
-        let admits = self.patience(now).is_none_or(is_soon);
+        let wait = self.wait_for(1.0 + waiting as f32, now);
+        let is_soon =
+            if self.overflows(now) { waiting == 0 && wait.is_zero() } else { waiting == 0 || wait <= PATIENCE };
+        let admits = is_soon || !self.is_in_a_crowd(now);
+        if !admits {
+            self.refused(now);
+        }
         self.taken += f32::from(admits || !has_circuit || self.seconds < USUAL_S / 2.0);
         admits
     }
 
+    pub fn refused(&mut self, now: Stamp) {
+        self.refused_at = Some(now);
+    }
+
+    /// Whether she was overflowing when she offered a message.
+    pub fn overflows(&self, offered: Stamp) -> bool {
+        self.is_in_a_crowd(offered) && self.refused_at.is_some_and(|then| then < offered && offered < then + STEADY_GAP)
+    }
+
     /// How long a message may wait while a newer one does, if she is in a crowd.
     pub fn patience(&self, now: Stamp) -> Option<Duration> {
-        self.is_in_a_crowd(now).then(|| Duration::from_secs_f32(PATIENCE_S))
+        self.is_in_a_crowd(now).then_some(PATIENCE)
     }
 
     /// Whether a message may leave. If not, there will be a turn when one may.
@@ -182,6 +197,8 @@ mod tests {
             if ms % (1_000 / per_s) == 0 && door.admits(waiting.len(), true, turn.now) {
                 waiting.push_back(turn.now);
             }
+            // Each reply has the advice.
+            door.advised(door.advice, turn.now);
             while let Some(since) = waiting.pop_front_if(|_| door.allows(turn)) {
                 door.spend(1.0, turn.now);
                 (left, longest) = (left + 1, longest.max(turn.now.at_least_since(since)));
@@ -215,7 +232,7 @@ mod tests {
     #[test]
     fn in_a_crowd_her_excess_is_refused_at_once_and_the_rest_soon_leave() {
         let (left, longest) = offer(&mut door(5, Some(1.0), true), 40, 30..40);
-        assert!(left > 50 && longest.as_secs_f32() <= PATIENCE_S + 0.01, "{left}, {longest:?}");
+        assert!(left > 50 && longest <= PATIENCE + Duration::from_millis(10), "{left}, {longest:?}");
     }
 
     #[test]
@@ -225,23 +242,43 @@ mod tests {
     }
 
     #[test]
-    fn once_the_load_fits_a_crowd_builds_its_standbys_a_few_at_a_time() {
+    fn once_a_crowd_is_over_it_builds_its_standbys_a_few_at_a_time() {
         let shared = &mut DriverState::new(Vec::new(), StdRng::seed_from_u64(1));
         let waits_s = Vec::from_iter((0..600).map(|_| {
             let mut door = Door::default();
             door.advised(Advice::new(Some(1.0), true), at(0));
             door.met_queue(&mut Turn::new(at(0), shared));
+            (1..40).for_each(|second| door.advised(Advice::new(Some(1.2), false), at(second)));
             assert!(!door.affords_standby(at(40)));
-            door.advised(Advice::new(Some(1.2), false), at(40));
-            assert!(door.is_in_a_crowd(at(40)) && !door.is_network_full(at(40)));
+            door.advised(Advice::default(), at(40));
+            assert!(!door.is_in_a_crowd(at(40)));
             (0..=30).find(|seconds| door.affords_standby(at(40 + seconds))).unwrap()
         }));
         assert!((0..=30).all(|second| waits_s.iter().filter(|&&it| it == second).count() < 60));
     }
 
     #[test]
-    fn heavy_senders_give_way_to_light_ones() {
+    fn light_senders_gain_on_heavy_ones() {
         let [light, heavy] = [1, 20].map(|per_s| offer(&mut door(per_s, Some(0.85), true), 40, 30..80).0);
-        assert!(light > 50 && heavy < 20 * 50 * 3 / 4, "{light}, {heavy}");
+        assert!(light > 50 && heavy < 20 * 50 * 9 / 10, "{light}, {heavy}");
+    }
+
+    #[test]
+    fn a_cut_does_not_feed_itself() {
+        let mut door = door(20, Some(0.5), true);
+        offer(&mut door, 20, 30..90);
+        assert!(offer(&mut door, 20, 90..100).0 >= 80);
+        door.advised(Advice::new(Some(1.0), false), at(100));
+        assert!(offer(&mut door, 20, 100..105).0 >= 80);
+    }
+
+    #[test]
+    fn she_heeds_a_limit_for_as_long_as_she_hears_of_it_and_the_next_only_after_another_queue() {
+        let mut door = door(5, Some(1.0), true);
+        offer(&mut door, 5, 30..130);
+        assert!(door.is_in_a_crowd(at(130)) && !door.is_in_a_crowd(at(141)));
+        door.advised(Advice::default(), at(130));
+        door.advised(Advice::new(Some(1.0), true), at(141));
+        assert!(!door.is_in_a_crowd(at(141)));
     }
 }

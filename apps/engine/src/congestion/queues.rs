@@ -1,4 +1,4 @@
-//! What a client's answers have shown of the network's queues.
+//! What a client's answers have shown of the network's queues. Only this decides that she has met one.
 //!
 //! Time-outs are short, so that a lost packet or a dead relay costs little. On an overloaded network that would have
 //! every client abandon work that was only slow, and start more. So each silence or very late answer lengthens them all.
@@ -11,7 +11,7 @@ use alibi_base::Stamp;
 use crate::turn::Turn;
 
 /// A shorter queue than this may be her own, at a small relay.
-pub(super) const CROWD_QUEUE: Duration = Duration::from_millis(12);
+const CROWD_QUEUE: Duration = Duration::from_millis(12);
 /// A link's ordinary jitter is shorter than this, and so is the most that a longer route is taken to add.
 const LONG_QUEUE: Duration = Duration::from_millis(100);
 /// What a silence adds to her time-outs, beside doubling that, and the most that is ever added.
@@ -22,6 +22,8 @@ const QUEUE_LASTS: u32 = 4;
 /// How long a prompt answer vouches for the network.
 const QUICK_FOR: Duration = Duration::from_secs(3);
 const JUST_NOW: Duration = Duration::from_millis(300);
+/// How long after a queue she expects another, and how long she remembers it.
+const EXPECTED_FOR: Duration = Duration::from_secs(3);
 pub(super) const REMEMBERED: Duration = Duration::from_secs(10);
 /// A queue stands once so many answers in a row have met it, over at least this time. Jitter and hiccups let some by.
 const STANDING: (u32, Duration) = (12, Duration::from_secs(2));
@@ -30,12 +32,23 @@ const SHIFT: (u32, Duration, Duration) = (3, Duration::from_millis(100), Duratio
 /// After that, jitter may make so many in a row a little unlike it.
 const MOST_STRAYS: u8 = 3;
 
+#[derive(PartialEq)]
+pub enum Delay {
+    /// There was none, or it is the route's.
+    None,
+    /// Bulk fills queues of her own, which her pace answers.
+    Bulks,
+    Slight,
+    Queue,
+}
+
 #[derive(Debug, Default)]
 pub struct Queues {
     lateness: Duration,
     queued_until: Stamp,
     prompt_until: Stamp,
-    remembered_until: Stamp,
+    /// When a message, a probe or a ping last met one.
+    met: Option<Stamp>,
     level: Level,
     /// How many of the latest answers in a row met one, and when the first came.
     in_a_row: Option<(u32, Stamp)>,
@@ -93,7 +106,11 @@ impl Queues {
     }
 
     pub fn has_met_one(&self, now: Stamp) -> bool {
-        now < self.remembered_until
+        self.met.is_some_and(|then| now < then + REMEMBERED)
+    }
+
+    pub fn expects_one(&self, now: Stamp) -> bool {
+        self.met.is_some_and(|then| now < then + EXPECTED_FOR)
     }
 
     pub fn one_stands(&self, now: Stamp) -> bool {
@@ -118,8 +135,8 @@ impl Queues {
         is_her_own
     }
 
-    /// Takes the delay of an answer beyond its jitter, and returns how much of that was a queue's.
-    pub fn answered(&mut self, delay: Duration, now: Stamp) -> Duration {
+    /// Takes the delay of an answer beyond its jitter, and says what that was.
+    pub fn answered(&mut self, delay: Duration, is_bulk: bool, now: Stamp) -> Delay {
         if delay > 2 * STEP {
             self.lateness = self.lateness.max(delay.min(MOST));
         }
@@ -130,12 +147,19 @@ impl Queues {
             (self.standing_until, self.standing) = (now + REMEMBERED, delay);
         }
         if delay.is_zero() || self.level.is_shift(delay, now) {
-            return Duration::ZERO;
+            return Delay::None;
         }
         if delay > CROWD_QUEUE {
-            (self.remembered_until, self.prompt_until) = (now + REMEMBERED, Stamp::default());
+            self.prompt_until = Stamp::default();
         }
-        delay
+        if is_bulk {
+            return Delay::Bulks;
+        }
+        if delay <= CROWD_QUEUE {
+            return Delay::Slight;
+        }
+        self.met = Some(now);
+        Delay::Queue
     }
 
     pub fn timed_out(&mut self, at_endpoint: bool, now: Stamp) {

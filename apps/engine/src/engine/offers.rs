@@ -31,6 +31,10 @@ impl Offers {
         self.waiting.insert(place, attempt);
     }
 
+    pub fn newest_message(&self) -> Option<&Attempt> {
+        self.waiting.iter().rfind(|it| it.is_message())
+    }
+
     /// Refuses one that was taken from those that wait.
     pub fn refuse(&mut self, attempt: &Attempt, cause: Refusal, turn: &mut Turn) {
         self.backlog.left();

@@ -40,7 +40,7 @@ const LEEWAY: Duration = Duration::from_millis(250);
 const CELLS_A_RUN: u32 = 100;
 /// How long claims gather while keys wait for them, and fewer than so many runs are on their way.
 const PROMPT: (Duration, usize) = (Duration::from_millis(50), 2);
-/// While the network is full, a run may leave this much later, and she may be told this much later. So may one with an
+/// In a crowd, a run may leave this much later, and she may be told this much later. So may one with an
 /// Unproved round trip after any queue. See `journal/after-the-crowd.md`.
 const THRIFT: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(1_200)];
 /// The same for Unproved round trips and all-clears, which a full network gives everybody at once.
@@ -367,12 +367,11 @@ impl Outbox {
             return;
         }
         let (ride, now) = (circuit.ride(turn.now), turn.now);
-        let (is_thrifty, is_full) = (traffic.is_thrifty(now), traffic.door.is_network_full(now));
+        let (is_thrifty, is_full) = (traffic.is_thrifty(now), traffic.door.is_in_a_crowd(now));
         let is_unhurried = (self.rhythm.sends_on(now) || is_full) && self.stalls == 0;
-        let is_scarce = traffic.are_packets_scarce(now);
         let thrift = |signed: &Signed| match signed.marks.iter().all(|mark| mark.counted) {
             true if is_full => THRIFT_IN_A_CROWD,
-            is_all_doubt if is_scarce || is_thrifty && (is_all_doubt || signed.is_urgent()) => THRIFT,
+            is_all_doubt if is_full || is_thrifty && (is_all_doubt || signed.is_urgent()) => THRIFT,
             _ => [Duration::ZERO; 2],
         };
         let leisure = |signed: &Signed| signed.leisure.filter(|_| is_unhurried);

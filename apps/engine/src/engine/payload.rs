@@ -14,6 +14,7 @@ use super::state::{Core, Phase, Status};
 use crate::attempt::{Attempt, Flight, PATIENCE};
 use crate::congestion::backlog;
 use crate::congestion::pacer::Ticket;
+use crate::congestion::traffic::Traffic;
 use crate::routing::circuit::{Circuit, Role};
 use crate::turn::{Action, DriverState, Turn};
 use crate::{Event, Offer, Refusal};
@@ -22,6 +23,8 @@ const MOST_WAITING: usize = 1024;
 /// How long all but the newest wait, once the client has said that it is blocked. More would only store up a surge for
 /// the end of the trouble.
 const BLOCKED_PATIENCE: Duration = Duration::from_secs(1);
+/// After a queue, a message that has waited this long gives way to fresh ones, which can still be Proved and saved in time.
+const STALE: Duration = Duration::from_secs(3);
 /// The time that a lease and a circuit may take, once the network answers again.
 const COMEBACK: Duration = Duration::from_secs(3);
 
@@ -41,7 +44,7 @@ impl Core {
             _ if is_message && messages >= MOST_WAITING => Refusal::Congested,
             Status::Blocked { cause, barred: true } => cause.clone(),
             // Neither this nor one behind another that is held needs a turn. A burst's turns would take much of the machine.
-            _ if is_excess => Cause::Busy.into(),
+            _ if is_excess => Refusal::Crowded,
             _ => {
                 let is_held = (self.traffic.expects_queues(now) || self.traffic.budget.is_unheard())
                     && self.offers.waiting.front().is_some_and(Attempt::is_message);
@@ -130,7 +133,7 @@ impl Core {
         let id = self.circuits.in_role(Role::Active).ok_or_else(no_circuit)?;
         let circuit = &self.circuits[id];
         if !circuit.health.is_fit() {
-            return Err(if circuit.health.is_silent() { Refusal::NoCircuit } else { Cause::Busy.into() });
+            return Err(if circuit.health.is_silent() { Refusal::NoCircuit } else { Refusal::CircuitLate });
         }
         let lease = circuit.proving.as_ref().and_then(|it| self.leases.fresh_for(&it.course, &circuit.wire, turn.now));
         if lease.is_none() || !self.listed.has_all(circuit.relays.iter().copied(), self.leases.snapshot()) {
@@ -228,7 +231,6 @@ impl Core {
         let second =
             (ready.is_ok() && self.traffic.pace.wants_second()).then(|| self.second_circuit(turn.now)).flatten();
         self.traffic.pace.lane(true).zip(second).into_iter().for_each(|(pace, (_, path))| pace.follow(path));
-        let blocked = matches!(self.status, Status::Blocked { .. });
         while let Some(attempt) = self.offers.waiting.pop_front() {
             let (attempt, cause) = match &ready {
                 Ok(id) => match self.send(*id, attempt, turn).and_then(|refused| match (refused, second) {
@@ -255,22 +257,11 @@ impl Core {
                     )
             }) || self.offers.are_abandoned
                 || matches!(cause, Refusal::TooLarge | Refusal::BureauChanged);
-            let patience = if is_retry {
-                PATIENCE
-            } else if let Some(patience) = self.traffic.door.patience(turn.now)
-                && attempt.is_message()
-                && self.offers.waiting.front().is_some_and(Attempt::is_message)
-            {
-                patience
-            } else if blocked && !self.offers.waiting.is_empty() {
-                BLOCKED_PATIENCE
-            } else {
-                PATIENCE
-            };
-            if !hopeless && !turn.reached(attempt.since + patience) {
+            if !hopeless && !turn.reached(attempt.since + self.patience(&attempt, &cause, turn.now)) {
                 self.offers.waiting.push_front(attempt);
                 break;
             }
+            self.traffic.door.refused(turn.now);
             self.offers.refuse(&attempt, cause, turn);
         }
         if ready.is_ok() && self.streams.has_had_any() {
@@ -281,14 +272,30 @@ impl Core {
         }
     }
 
+    /// How long the foremost attempt may wait for that cause, with the others behind it.
+    fn patience(&self, attempt: &Attempt, cause: &Refusal, now: Stamp) -> Duration {
+        let Traffic { door, queues, .. } = &self.traffic;
+        let newer = self.offers.newest_message().filter(|_| attempt.is_message());
+        match newer {
+            _ if attempt.earlier.is_some() => PATIENCE,
+            _ if attempt.is_message() && door.overflows(attempt.offered) && *cause != Refusal::Congested => {
+                Duration::ZERO
+            }
+            Some(_) if let Some(patience) = door.patience(now) => patience,
+            _ if matches!(self.status, Status::Blocked { .. }) && !self.offers.waiting.is_empty() => BLOCKED_PATIENCE,
+            Some(newest) if queues.has_met_one(now) && now < newest.offered + STALE => STALE,
+            _ => PATIENCE,
+        }
+    }
+
     /// Hands an attempt to a circuit, or gives it back with the reason.
     fn send(&mut self, id: LinkId, attempt: Attempt, turn: &mut Turn) -> Option<(Attempt, Refusal)> {
         // All else was found in order, so only awaited verdicts can be why there is none.
         let Some(clearance) = self.clearance(&self.circuits[id], turn.now) else {
-            return Some((attempt, Cause::Busy.into()));
+            return Some((attempt, Refusal::AwaitsVerdicts));
         };
         if self.awaits_earlier(&self.circuits[id], &attempt, turn) {
-            return Some((attempt, Cause::Busy.into()));
+            return Some((attempt, Refusal::AwaitsVerdicts));
         }
         if self.asks_for_service(id, &attempt.offer.request, turn) {
             return Some((attempt, Refusal::InboxDown));
@@ -309,9 +316,11 @@ impl Core {
             return Some((attempt, Refusal::BureauChanged));
         }
         // More payload would only be spoiled, or lost, with that which is overdue.
-        let is_unheard = circuit.wire.has_query() && self.traffic.budget.is_unheard();
-        if attempt.is_message() && (is_unheard || !self.traffic.allows_message(turn)) {
-            return Some((attempt, Cause::Busy.into()));
+        if attempt.is_message() && circuit.wire.has_query() && self.traffic.budget.is_unheard() {
+            return Some((attempt, Refusal::ReplyOverdue));
+        }
+        if attempt.is_message() && !self.traffic.allows_message(turn) {
+            return Some((attempt, Refusal::Crowded));
         }
         let with_others =
             proving.choice.is_crowded() || circuit.built < attempt.since && !self.traffic.door.is_in_a_crowd(turn.now);

@@ -66,7 +66,7 @@ pub struct Circuit {
     questions: Questions,
     owes_answer: bool,
     pacer: Pacer,
-    voter: Voter,
+    pub voter: Voter,
     /// Whether a query has come since it last sent.
     was_queried: bool,
     pub outbound: control::Outbound,

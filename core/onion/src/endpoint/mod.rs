@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use alibi_base::Stamp;
+use alibi_base::{PublicKey, Stamp};
 use alibi_proof::{LEAST_RELAYS, MOST_RELAYS};
 use foldhash::HashMap;
 use rand::CryptoRng;
@@ -19,7 +19,7 @@ use self::circuit::{Arrival, Circuit, Mode};
 use self::timers::Timers;
 use crate::client::{Cause, Trip};
 use crate::create::{Create, EndpointOrders, Gate, Welcome};
-use crate::crowd::Crowd;
+use crate::crowd::{Crowd, Voter};
 use crate::early::Overtakers;
 use crate::frame::Left;
 use crate::packet::{Cell, Kind, get, parse_header};
@@ -124,6 +124,7 @@ pub struct Endpoint<T> {
     overtakers: Overtakers,
     events: VecDeque<Event<T>>,
     crowd: Crowd,
+    reporter: fn(&T) -> Option<PublicKey>,
     rejected: Rejected,
     in_place: bool,
     /// The first time that it was given.
@@ -163,11 +164,17 @@ impl<T> Endpoint<T> {
             overtakers: Overtakers::default(),
             events: VecDeque::new(),
             crowd: Crowd::default(),
+            reporter: |_| None,
             rejected: Rejected::default(),
             in_place: true,
             started: None,
             has_slept: false,
         }
+    }
+
+    /// Has it watch for [a crowd](crate::crowd), in which all circuits of one `reporter` share a vote.
+    pub fn with_votes(self, reporter: fn(&T) -> Option<PublicKey>) -> Self {
+        Self { reporter, ..self }
     }
 
     /// Says whether the endpoint's place is confirmed. While it is not, it neither
@@ -258,6 +265,7 @@ impl<T> Endpoint<T> {
         let greeting = greeting.map(|words| Welcome { words, left: Left::from_us(raw_us(now)) });
         let mut circuit = Circuit::new(now, link, create.check, opened, mode, greeting, orders.nonce);
         circuit.greet(create.check, &mut self.loose.sink());
+        circuit.voter = Voter::new(data.as_ref().and_then(self.reporter));
 
         let (handle, timer) = (Handle(self.next_handle), circuit.expires());
         self.entries.insert(handle, Box::new(Entry { id: create.id, circuit, data: data?, timer, touched: false }));

@@ -8,8 +8,8 @@ use crate::blows::{Blow, Cost};
 use crate::measures::{Tally, ratio};
 use crate::summary::Reasons;
 
-/// The client's name for a refusal because the relays that could prove are full.
-const BUSY: &str = "Busy";
+/// The client's names for a refusal because relays, the network or her circuit have no room just now.
+const BUSY: [&str; 5] = ["Busy", "Crowded", "CircuitLate", "ReplyOverdue", "AwaitsVerdicts"];
 const MOST_NAMES: usize = 3;
 
 #[derive(Debug, Clone, Serialize)]
@@ -48,13 +48,14 @@ impl Waits {
     pub(super) fn new(world: &World, summary: &Summary, all: Tally, reasons: &Reasons) -> Self {
         let (totals, blows) = (&summary.totals, Blow::all(world));
         let unanswered = totals.unanswered - totals.died_with_instance;
+        let busy: u64 = BUSY.iter().filter_map(|name| reasons.refusal_reasons.get(*name)).sum();
         Self {
             retried: totals.retried,
             unanswered: totals.unanswered,
             unanswered_by_dead_instance: totals.died_with_instance,
             unanswered_after_instance_died: totals.found_instance_dead,
             unanswered_share: ratio(unanswered as f64, (all.offered - all.refused) as f64),
-            busy_share: ratio(reasons.refusal_reasons.get(BUSY).map_or(0.0, |&count| count as f64), all.offered as f64),
+            busy_share: ratio(busy as f64, all.offered as f64),
             held_p99_ms: summary.held.quantile_ms(0.99),
             refused_after_p99_ms: summary.refusing.quantile_ms(0.99),
             lossless_overhead_p99_ms: summary.lossless_overhead.quantile_ms(0.99),

@@ -9,6 +9,7 @@ use std::time::Duration;
 use alibi_base::{Identity, PublicKey, Stamp, codec};
 use alibi_earth::{Bottleneck, Direction};
 use alibi_onion::client::Cause;
+use alibi_onion::crowd::Advice;
 use alibi_onion::relay::{Application, Host, Relay};
 use alibi_onion::survey::{Load, sign};
 use alibi_onion::{Endpoint, Incoming, LinkId, NodeKeys, Outgoing};
@@ -138,6 +139,8 @@ pub struct Sim {
     /// Whether each cell from the endpoint is followed by a false warning of its death.
     pub false_warnings: bool,
     pub sheds: bool,
+    /// What her endpoint would advise, if it had a crowd.
+    pub advice: Option<Advice>,
     /// What each relay answers when it is asked for a sign.
     pub signs: BTreeMap<usize, Vec<u8>>,
     relays: Vec<Relay>,
@@ -245,6 +248,7 @@ impl Sim {
             queue: Duration::ZERO,
             last_mile: Default::default(),
             in_order: None,
+            advice: None,
             bottleneck: None,
             downlink_times: 1,
             narrow_relays: BTreeMap::new(),
@@ -423,6 +427,9 @@ impl Sim {
                     self.relays[relay].tick(now);
                     self.relays[relay].receive(now, packet, &mut sent);
                 }
+            }
+            if let Some(advice) = self.advice.filter(|_| to == CLIENT) {
+                self.core.traffic.door.advised(advice, self.own_now());
             }
             stirred |= to == CLIENT;
             self.post(to, sent);

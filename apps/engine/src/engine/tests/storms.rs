@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use alibi_base::Stamp;
+use alibi_onion::crowd::Advice;
 
 use super::history::Trip;
 use super::sim::{CLIENT, ENDPOINT, Sim};
 use super::working;
-use crate::Refusal;
+use crate::{Event, Refusal};
 
 pub(super) const USUAL_PER_S: f64 = 5.0;
 /// A cell crosses four links, and so does its answer.
@@ -58,10 +59,58 @@ fn a_long_queue_that_is_hers_alone_limits_her_only_while_it_lasts() {
     }
 }
 
+/// One who has sped up into a crowd's queue, which has lasted so long. The limit stays.
+fn overloaded(seed: u64, seconds: u64) -> Sim {
+    let mut sim = usual(seed);
+    (sim.slow, sim.advice) = (Some((ENDPOINT, 100..=400)), Some(Advice::new(Some(1.0), true)));
+    sim.load(seconds, 8.0 * USUAL_PER_S);
+    (sim.slow, sim.advice) = (None, Some(Advice::new(Some(1.0), false)));
+    sim
+}
+
+#[test]
+fn one_that_speeds_up_into_a_crowds_queue_comes_back_gently_and_is_free_once_the_limit_ends() {
+    for seed in 410..430 {
+        let mut sim = overloaded(seed, 1);
+        let (start, packets) = (sim.now, sim.packet_count);
+        let cells = |sim: &Sim| (sim.packet_count - packets) / PACKETS_A_CELL;
+        sim.load(3, 8.0 * USUAL_PER_S);
+        assert!(cells(&sim) < 3 * 3 * USUAL_PER_S as u64, "seed {seed}: {} cells", cells(&sim));
+        sim.load(6, 8.0 * USUAL_PER_S);
+        assert!(cells(&sim) < 9 * 3 * USUAL_PER_S as u64, "seed {seed}: {} cells", cells(&sim));
+        assert!(sent_since(&sim, start).len() as u64 > cells(&sim) / 2, "seed {seed}");
+        sim.advice = None;
+        sim.load(5, USUAL_PER_S);
+        assert!(is_back(&mut sim), "seed {seed}");
+    }
+}
+
+#[test]
+fn in_an_overload_each_of_a_steady_senders_messages_leaves_or_is_refused_at_once() {
+    let (mut sent, mut refused) = (0, 0);
+    for seed in 470..480 {
+        let mut sim = overloaded(seed, 3);
+        let offer = |_| {
+            sim.run(Duration::from_millis(25));
+            (sim.now, sim.offer())
+        };
+        let offers = Vec::from_iter((0..300).map(offer));
+        sim.run_s(12);
+        let trips = sim.history();
+        for (at, tag) in offers {
+            let is_refusal = |event: &Event| matches!(event, Event::Refused { tag: its, .. } if *its == tag);
+            let refused_at = sim.events.iter().find(|it| is_refusal(&it.1)).map(|it| it.0);
+            let held = trips[&tag].sent.map(|sent| sent.at).or(refused_at).unwrap().at_least_since(at);
+            assert!(held <= Duration::from_millis(25), "seed {seed}: {held:?}");
+            *(if refused_at.is_some() { &mut refused } else { &mut sent }) += 1;
+        }
+    }
+    assert!(sent > 100 && refused > 100, "{sent} sent, {refused} refused");
+}
+
 /// Her endpoint has too few clients to see a crowd. An offer that has waited 4 s can no longer be in time.
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_without_advice_no_stale_offers_pile_up_behind_a_long_queue() {
+fn without_advice_no_stale_offers_pile_up_behind_a_long_queue() {
     let mut sim = usual(430);
     let first = sim.offer();
     sim.slow = Some((ENDPOINT, 100..=400));
@@ -75,7 +124,7 @@ fn known_issue_without_advice_no_stale_offers_pile_up_behind_a_long_queue() {
     let is_stale =
         |(at, tag): &&(Stamp, u64)| trips[tag].sent.is_some_and(|sent| *at + Duration::from_secs(4) < sent.at);
     assert!(trips.range(first..).any(|(_, trip)| trip.is_proved()));
-    assert_eq!(offers.iter().filter(is_stale).count(), 0, "a known issue");
+    assert_eq!(offers.iter().filter(is_stale).count(), 0);
 }
 
 #[test]

@@ -47,7 +47,7 @@ fn a_passing_queue_on_every_circuit_costs_one_round_trip_and_no_change_of_circui
         offer_each_half_second(&mut sim, 10);
         assert!(sim.try_one().is_proved());
         assert_eq!(cost(&mut sim), (1, 1), "seed {seed}");
-        assert!(sim.history().values().filter_map(|trip| trip.refused.as_ref()).all(Refusal::is_busy));
+        assert!(sim.history().values().filter_map(|trip| trip.refused.as_ref()).all(|it| *it == Refusal::CircuitLate));
     }
 }
 
