@@ -139,6 +139,10 @@ impl Core {
                 Activity::Until(until)
             }
             Step::Refuse { refusal, until } => {
+                // Asking again seldom leads to a plan, so in a rush it must not get in the way of first tries.
+                let is_turn = matches!(refusal.cause, Cause::PlannersBusy | Cause::Busy);
+                let until =
+                    if is_turn { until } else { until.max(turn.now + self.rush.wait(self.offers.waiting.len(), turn)) };
                 self.progress.refusal = self.unless_waived(refusal, turn);
                 if self.progress.refusal.is_some() { Activity::Until(until) } else { Activity::Free }
             }
@@ -194,6 +198,9 @@ impl Core {
             self.progress.chooser()?.answered(turn.now, None, standpoint);
             return Some(Activity::Free);
         };
+        if *asks == 0 {
+            self.progress.asked_at = Some(turn.now);
+        }
         self.traffic.budget.spend(SET_UP_CELLS);
         circuit.say(&Up::Plan { nonce: *nonce, request: (**request).clone() }, turn.now);
         (*asks, *until) = (*asks + 1, turn.after(circuit.wire.timeout() + Duration::from_millis(wait_ms)));

@@ -24,6 +24,8 @@ type Way = (Vec<Entry>, Choice);
 
 /// While she has a circuit no refusal stands, so only this keeps her from asking for plan after plan.
 const BETWEEN_PLANS: Duration = Duration::from_millis(500);
+/// The longest that a planner takes, with the way from an endpoint and back, unless there is a queue.
+const PLANNERS_WAY: Duration = Duration::from_millis(300);
 /// How long a refusal is held back while she asks for contacts that may have another bureau.
 const CONTACTS_AWAITED: Duration = Duration::from_secs(3);
 
@@ -129,7 +131,7 @@ impl Core {
     }
 
     /// Passes an answer on to the chooser, unless it is a refusal and another bureau is worth trying first.
-    pub(super) fn take_answer(&mut self, answer: Option<Answer>, turn: &mut Turn) {
+    pub(super) fn take_answer(&mut self, mut answer: Option<Answer>, turn: &mut Turn) {
         if answer.is_none() && self.seeks_planner_elsewhere(turn) {
             return;
         }
@@ -143,6 +145,7 @@ impl Core {
         if self.forecast_step().is_some() && !is_unlisted {
             return self.take_forecast(answer, turn);
         }
+        let wait = self.wait_in_a_rush(&mut answer, turn);
         let (errand, standpoint) = (errand!(self, turn.now), self.standpoint());
         self.progress.enter(Activity::Free);
         if standpoint.holds.is_some() {
@@ -175,6 +178,28 @@ impl Core {
             other => other,
         };
         self.progress.chooser().into_iter().for_each(|chooser| chooser.answered(turn.now, answer.clone(), standpoint));
+        if !wait.is_zero() {
+            self.progress.enter(Activity::Until(turn.now + wait));
+        }
+    }
+
+    /// How long to put off the pings or the circuit that this answer calls for, which would meet the queue that it has met.
+    /// A turn that it gives is spread in place of that.
+    fn wait_in_a_rush(&mut self, answer: &mut Option<Answer>, turn: &mut Turn) -> Duration {
+        let due = self.progress.asked_at.take().map(|at| at + self.dialer.usual_rtt + PLANNERS_WAY);
+        let Some(answer) = answer.as_mut().filter(|_| self.standpoint().holds.is_none()) else { return Duration::ZERO };
+        let was_queued = due.is_some_and(|due| self.rush.answered(turn.now.at_least_since(due), turn.now));
+        match *answer {
+            Answer::Later { after_ms } => {
+                self.rush.put_off(Duration::from_millis(after_ms.into()), turn.now);
+                *answer = Answer::later(self.rush.wait(self.offers.waiting.len(), turn));
+                Duration::ZERO
+            }
+            Answer::Plan(_) | Answer::PlanTo(..) | Answer::Scout(_) if was_queued => {
+                self.rush.wait(self.offers.waiting.len(), turn)
+            }
+            _ => Duration::ZERO,
+        }
     }
 
     /// Whether a bureau that would do may be newer than her contacts. The planner names none for one that is unlisted.

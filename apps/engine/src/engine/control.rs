@@ -6,6 +6,7 @@ use alibi_base::{PublicKey, Stamp};
 use alibi_onion::LinkId;
 use alibi_protocol::Up;
 use alibi_records::receipts::Link;
+use rand::Rng;
 
 use super::bureaus::errand;
 use super::state::{Core, Phase};
@@ -23,6 +24,10 @@ const CONTACTS_WAIT: Duration = Duration::from_secs(5);
 const LULL_WAIT: Duration = Duration::from_secs(2);
 /// Volunteers leave and instances are added while a client runs.
 const CONTACTS_LIFE: Duration = Duration::from_secs(1800);
+/// About so many instances fill a cell of contacts.
+const BUREAUS_A_CELL: usize = 16;
+/// Many find the same relays dead at once, and need the network to mend their circuits first.
+const AFTER_A_DEATH: Duration = Duration::from_secs(30);
 
 /// It borrows only what it needs of the core, so that the dialler can change meanwhile.
 macro_rules! call {
@@ -43,16 +48,7 @@ impl Core {
     pub(super) fn keep_control(&mut self, turn: &mut Turn) {
         let Some(control) = self.control() else { return self.dial(None, turn) };
         self.send_feedback(turn);
-        let contacts_due = *self.dialer.contacts_due.get_or_insert(turn.now);
-        self.dialer.stale |= turn.reached(contacts_due + CONTACTS_LIFE);
-        if self.dialer.stale && turn.reached(contacts_due) {
-            self.circuits[control].say(&Up::Contacts, turn.now);
-            self.dialer.contacts_due = Some(turn.after(CONTACTS_WAIT));
-        }
-        let is_sending = self.circuits.in_role(Role::Active).is_some() && self.has_round_trips();
-        if self.dialer.unvouched_since.take_if(|since| !is_sending || turn.reached(*since + LULL_WAIT)).is_some() {
-            self.circuits[control].say(&Up::VouchedContacts, turn.now);
-        }
+        self.renew_contacts(control, turn);
         if let Some(since) = self.circuits[control].health.silent_since() {
             // A doubt or a plan needs a way to the endpoint. And once a new circuit has failed too, only one through
             // other relays shows whether the silence is her own link's.
@@ -91,6 +87,33 @@ impl Core {
             if circuit.role == Role::Spare && !is_used && !awaited {
                 circuit.close();
             }
+        }
+    }
+
+    /// Contacts and their proof take more packets than all the rest of a start, and are mostly for the next one. So a rush
+    /// spreads them over their whole life. Her first plan or probe shows whether there is one, so a long list waits for that.
+    fn renew_contacts(&mut self, control: LinkId, turn: &mut Turn) {
+        let is_starting = matches!(self.progress.activity, Activity::Asking { .. } | Activity::Built);
+        let is_dear = || self.dialer.bureaus().nth(BUREAUS_A_CELL).is_some();
+        if self.dialer.renew_at.is_none() && !(is_starting && (self.rush.may_be_on(turn.now) || is_dear())) {
+            let share = if self.rush.is_on(turn.now) { turn.shared.random.random() } else { 0.0 };
+            self.dialer.renew_at = Some(turn.now + CONTACTS_LIFE.mul_f32(share));
+        }
+        if let Some(at) = &mut self.dialer.renew_at
+            && std::mem::take(&mut self.dialer.has_dead_relay)
+            && !self.rush.is_on(turn.now)
+        {
+            *at = (*at).min(turn.now + AFTER_A_DEATH.mul_f32(turn.shared.random.random()));
+        }
+        self.dialer.stale |= self.dialer.renew_at.is_some_and(|at| turn.reached(at));
+        if self.dialer.stale && self.dialer.contacts_due.is_none_or(|due| turn.reached(due)) {
+            self.circuits[control].say(&Up::Contacts, turn.now);
+            self.dialer.contacts_due = Some(turn.after(CONTACTS_WAIT));
+            self.dialer.renew_at = Some(turn.now + CONTACTS_LIFE);
+        }
+        let is_sending = self.circuits.in_role(Role::Active).is_some() && self.has_round_trips();
+        if self.dialer.unvouched_since.take_if(|since| !is_sending || turn.reached(*since + LULL_WAIT)).is_some() {
+            self.circuits[control].say(&Up::VouchedContacts, turn.now);
         }
     }
 

@@ -20,7 +20,7 @@ use crate::routing::circuit::{Role, no_queue};
 use crate::routing::progress::{Activity, HeadStart};
 use crate::routing::{dial, standby};
 use crate::slot::Slot;
-use crate::turn::{Turn, micros};
+use crate::turn::{Turn, micros, time};
 
 /// No distance explains a circuit that takes longer to open.
 const CRAWL: Duration = Duration::from_secs(2);
@@ -72,6 +72,14 @@ impl Core {
                 self.traffic.queues.opened(circuit.rtt());
                 // If relays answer at once, a long time was spent waiting for a hop that was silent.
                 self.traffic.queues.is_crawling = circuit.built + CRAWL < turn.now && !self.dialer.had_quick_answer();
+                if self.dialer.is_cut_off {
+                    let usual = circuit.proving.as_ref().map_or(self.dialer.usual_rtt, |it| it.choice.predicted_rtt());
+                    let delay = turn.now.at_least_since(circuit.built).saturating_sub(usual);
+                    self.rush.opened(delay, self.dialer.had_only_late_answers(), turn.now);
+                }
+                if self.rush.may_be_on(turn.now) {
+                    circuit.health.opened_late(turn.now);
+                }
                 self.dialer.connected(turn);
                 let endpoint = circuit.endpoint;
                 if std::mem::take(&mut circuit.is_call) {
@@ -121,6 +129,15 @@ impl Core {
                     let is_late = slack_us(&proving.course, &timings).is_some_and(|spare_us| spare_us < 0);
                     if is_late && self.traffic.door.is_queue_shared() && circuit.health.sits_out(turn) {
                         return self.traffic.met_shared_queue(turn);
+                    }
+                    let delay = time(timings.rtt_us).saturating_sub(proving.choice.predicted_rtt());
+                    let is_first_try = self.progress.chooser.as_ref().is_some_and(|it| it.trouble().is_none());
+                    let is_on_trial = is_late && is_first_try && circuit.role == Role::Trying;
+                    if is_on_trial && self.rush.answered(delay, turn.now) && circuit.health.sits_out(turn) {
+                        return self
+                            .traffic
+                            .budget
+                            .be_quiet_until(turn.now + self.rush.wait(self.offers.waiting.len(), turn));
                     }
                 }
                 self.probed(id, timings, turn);

@@ -26,6 +26,7 @@ use crate::routing::pause::Pause;
 use crate::routing::progress::{Activity, HeadStart, Progress};
 use crate::routing::prospects::Prospects;
 use crate::routing::renewal::Renewal;
+use crate::routing::rush::Rush;
 use crate::routing::streams::OpenStreams;
 use crate::routing::way::Way;
 use crate::routing::{released, standby};
@@ -62,6 +63,7 @@ pub struct Core {
 
     pub(super) circuits: Circuits,
     pub(super) dialer: Dialer,
+    pub(super) rush: Rush,
     pub(super) way: Way,
     /// Whether a circuit has found her bureau silent behind relays that answered, since one last opened there.
     pub(super) bureau_was_silent: bool,
@@ -136,7 +138,6 @@ impl Core {
             .and_then(|bytes| alibi_protocol::Contacts::from_bytes(bytes))
             .or_else(|| released::contacts(kept));
         let mut dialer = Dialer::new(profile.contacts.clone(), cached, Some(profile.hidden_from()), dial::STAGGER);
-        dialer.stale = true;
         dialer.names.extend(recall::<Vec<String>>(kept, Slot::BureauNames).unwrap_or_default());
         if dialer.names.len() > crate::bureau_names(&profile.contacts.bureaus).len() {
             Turn::new(now, shared).keep(Slot::BureauNames, &dialer.names);
@@ -163,6 +164,7 @@ impl Core {
             traffic: Traffic { last_heard: now, ..Traffic::default() },
             circuits: Circuits::default(),
             dialer,
+            rush: Rush::default(),
             way: Way::default(),
             bureau_was_silent: false,
             renewal: Renewal::default(),

@@ -3,7 +3,8 @@
 //! The entry is always a volunteer. A landmark may be the middle or the exit, where it does not see her address.
 //! So may a relay in a forbidden region, if no other will do.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,7 +24,8 @@ use crate::routing::chooser::Suspects;
 use crate::turn::Turn;
 use crate::{Hiding, Refusal};
 
-/// Circuits that may be under way at once. A cached relay may be long gone, and silence takes seconds to judge.
+/// Circuits that may be under way at once, while relays are prompt. A cached relay may be long gone, and silence takes
+/// seconds to judge.
 const RACERS: usize = 3;
 /// The wait before a second circuit races the first, and what each kilometre of the first adds to it.
 pub const STAGGER: Duration = Duration::from_millis(120);
@@ -141,6 +143,12 @@ pub struct Dialer {
     pub stale: bool,
     /// Whether contacts were fetched since the client started.
     pub is_current: bool,
+    /// Whether a relay of theirs has failed since that was last asked.
+    pub has_dead_relay: bool,
+    /// The longest RTT that the way of her latest circuit explains.
+    pub usual_rtt: Duration,
+    /// When they are renewed for their age alone. It is set once she can tell whether she has started in a crowd.
+    pub renew_at: Option<Stamp>,
     /// When they may next be asked for.
     pub contacts_due: Option<Stamp>,
     /// When contacts came that name strangers, if she has yet to ask for their proof.
@@ -180,6 +188,9 @@ impl Dialer {
             reach: Reach::default(),
             stale: false,
             is_current: false,
+            has_dead_relay: false,
+            usual_rtt: stagger,
+            renew_at: None,
             contacts_due: None,
             unvouched_since: None,
             sought_until: Stamp::default(),
@@ -339,7 +350,9 @@ impl Dialer {
         lane.roll_call.advance(volunteers.map(|(relay, _)| (relay, is_outdated(cached, &relay.key))), link, turn);
         let hopeful = racing.filter(|relays| !relays.iter().any(|relay| lane.roll_call.is_absent(relay)));
         let is_clear = lane.roll_call.is_clear() || turn.reached(lane.last_dialled + SLOW_WAIT);
-        let is_due = hopeful.count() < RACERS && is_clear && turn.reached(lane.next_at);
+        // Silence is a dead relay's or a queue's. A challenge tells which, for a tenth of what another circuit costs.
+        let sounds = link == Link::Udp && lane.attempts > 0 && lane.roll_call.may_sound();
+        let is_due = hopeful.count() < RACERS && (is_clear || sounds) && turn.reached(lane.next_at);
         let asks = is_clear && (self.reach == Reach::AllRelays || self.nowhere_to_go.is_some());
         let found = asks.then(|| find_bureau(&mut lane.roll_call, cached, &self.invited, call, turn)).flatten();
         if !is_due && found.is_none() {
@@ -364,6 +377,12 @@ impl Dialer {
         let wait = backed_off.at_least_since(turn.now);
         let lane = &mut self.lanes[link as usize];
         lane.next_at = turn.after(wait.mul_f64(longer).min(wait.max(LONGEST_WAIT)));
+        self.usual_rtt = self.stagger.mul_f64(longer);
+        if sounds {
+            lane.roll_call.sound(relays[0].0, self.usual_rtt, turn);
+            (lane.attempts, lane.next_at) = (lane.attempts - 1, turn.after(self.usual_rtt));
+            return None;
+        }
         Some(lane.take(relays, endpoint))
     }
 
@@ -422,25 +441,30 @@ impl Dialer {
         let regions = Borders::current().regions(call.policy).ok();
         let mut cost_m = |&(peer, place): &Contact| {
             let penalty_m = lane.penalties.iter().find(|(key, _)| *key == peer.key).map_or(0.0, |known| known.1);
-            let forbidden = regions.as_ref().is_some_and(|regions| regions.touches(place.into()));
-            let shunned = forbidden || call.suspects.is_some_and(|suspects| suspects.are_near(place));
             let way_m = from.approx_distance_m(place) + place.approx_distance_m(to);
             let outdated_m = f64::from(is_outdated(&self.cached, &peer.key)) * OUTDATED_M;
-            (way_m + penalty_m + outdated_m + f64::from(shunned) * SHUNNED_M + random.random_range(0.0..CHANCE_M))
-                as u64
+            (way_m + penalty_m + outdated_m + random.random_range(0.0..CHANCE_M)) as u64
         };
-        let entry = of_family(self.doors.iter().copied(), call.ipv6_only)
+        let is_shunned = |place: Point| {
+            regions.as_ref().is_some_and(|regions| regions.touches(place.into()))
+                || call.suspects.is_some_and(|suspects| suspects.are_near(place))
+        };
+        let entries = of_family(self.doors.iter().copied(), call.ipv6_only)
             .filter(|(relay, _)| !lane.roll_call.is_absent(&relay.key))
-            .min_by_key(|relay| cost_m(relay) + from.approx_distance_m(relay.1) as u64 / 2)?;
+            .filter(|(relay, _)| lane.roll_call.is_present(&relay.key) || !lane.roll_call.is_answered())
+            .map(|relay| (cost_m(&relay) + from.approx_distance_m(relay.1) as u64 / 2, relay));
+        let entry = cheapest_first(entries.collect(), is_shunned).next()?;
         // Beyond the entry, relays reach each other in the family that the cooperative uses.
         let mut relays: Vec<_> = of_family(self.volunteers(), bureau.peer.address.is_ipv6()).collect();
         relays.extend(known(&self.cached, &self.invited, |contacts| &contacts.landmarks));
         relays.retain(|(relay, _)| relay.key != entry.0.key && !lane.roll_call.is_absent(&relay.key));
-        relays.sort_by_cached_key(cost_m);
-        relays.dedup_by_key(|(relay, _)| relay.key);
-        let mut taken = BTreeSet::from_iter(self.operator(&entry.0.key));
-        relays.retain(|(relay, _)| self.operator(&relay.key).is_none_or(|operator| taken.insert(operator)));
-        relays.truncate(LEAST_RELAYS - 1);
+        let costs = relays.into_iter().map(|relay| (cost_m(&relay), relay)).collect();
+        let (mut seen, mut taken) = (BTreeSet::new(), BTreeSet::from_iter(self.operator(&entry.0.key)));
+        let mut relays: Vec<_> = cheapest_first(costs, is_shunned)
+            .filter(|(relay, _)| seen.insert(relay.key))
+            .filter(|(relay, _)| self.operator(&relay.key).is_none_or(|operator| taken.insert(operator)))
+            .take(LEAST_RELAYS - 1)
+            .collect();
         relays.sort_by_key(|(_, place)| from.approx_distance_m(*place) as u64);
         Some([&entry, relays.first().unwrap_or(&entry), relays.last().unwrap_or(&entry)].map(|relay| *relay))
     }
@@ -471,6 +495,11 @@ impl Dialer {
         self.lanes[link as usize].roll_call.may_meet_queues()
     }
 
+    /// Whether volunteers have answered only late, since a circuit was last open.
+    pub fn had_only_late_answers(&self) -> bool {
+        self.lanes.iter().any(|lane| lane.roll_call.was_late) && !self.had_quick_answer()
+    }
+
     /// Whether any volunteer answered at once, since a circuit was last open.
     pub fn had_quick_answer(&self) -> bool {
         self.lanes.iter().any(|lane| lane.roll_call.was_quick)
@@ -497,8 +526,10 @@ impl Dialer {
                 if let Some(relay) = relays.get(hop) {
                     lane.penalise(*relay, SHUNNED_M);
                     lane.roll_call.doubt(relay);
+                    self.has_dead_relay = true;
+                } else {
+                    self.stale = true;
                 }
-                self.stale = true;
                 self.trouble = self.trouble.take().or(match cause {
                     Cause::Older => Some(Refusal::RelayVersion(Mismatch::Older)),
                     Cause::Newer => Some(Refusal::RelayVersion(Mismatch::Newer)),
@@ -548,6 +579,22 @@ impl Dialer {
         let forbidden = self.nowhere_to_go.as_deref().filter(|_| calls.is_answered()).cloned().map(Refusal::from);
         self.out_of_reach(ipv6_only).or(self.trouble.clone()).or(forbidden).or(calls.has_tried(now).then_some(silence))
     }
+}
+
+/// Relays by their costs, with [`SHUNNED_M`] added where that is due. It takes a search of the borders to tell, so that is
+/// asked only of those that would come next.
+fn cheapest_first(costs: Vec<(u64, Contact)>, is_shunned: impl Fn(Point) -> bool) -> impl Iterator<Item = Contact> {
+    let mut queue = BinaryHeap::from_iter(costs.iter().enumerate().map(|(at, it)| Reverse((it.0, at, false))));
+    std::iter::from_fn(move || {
+        loop {
+            let Reverse((cost_m, at, is_added)) = queue.pop()?;
+            let (_, relay) = costs[at];
+            if is_added || !is_shunned(relay.1) {
+                return Some(relay);
+            }
+            queue.push(Reverse((cost_m + SHUNNED_M as u64, at, true)));
+        }
+    })
 }
 
 fn only_invited(invited: &Contacts, cached: Option<&Contacts>) -> Vec<u16> {

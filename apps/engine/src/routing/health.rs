@@ -164,6 +164,11 @@ impl Health {
         self.silence.as_ref().is_some_and(|silence| silence.warned)
     }
 
+    /// Takes word that it has opened through a queue. The time for which it may sit that out begins only now.
+    pub fn opened_late(&mut self, now: Stamp) {
+        self.doubted = now;
+    }
+
     /// Ends its trials: from now on it only has to answer.
     pub fn excuse(&mut self) {
         self.score = PASS;

@@ -15,6 +15,7 @@ pub mod prospects;
 pub mod released;
 pub mod renewal;
 mod roll_call;
+pub mod rush;
 pub mod schedule;
 pub mod standby;
 pub mod streams;

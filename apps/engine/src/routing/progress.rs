@@ -67,6 +67,8 @@ pub struct Progress {
     pub memories: Memories,
     /// The endpoint has asked for no request before this.
     pub ask_at: Stamp,
+    /// When the request that awaits its answer first left.
+    pub asked_at: Option<Stamp>,
     /// Holds until a circuit is drawn.
     pub refusal: Option<Refusal>,
     pub head_start: HeadStart,

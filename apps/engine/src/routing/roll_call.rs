@@ -2,7 +2,8 @@
 //!
 //! One that fails costs seconds and some fifty packets, and a challenge costs two. After a day away most of her
 //! volunteers are gone, and only those that answer are tried. In an overloaded network they answer late, and clients
-//! that went on dialling would keep it overloaded. A challenge shows her address, so none is sent while circuits open.
+//! that went on dialling would keep it overloaded. A challenge shows her address, so none is sent while circuits open
+//! in time. The first go one by one, each to the entry that she would try next.
 
 mod directions;
 
@@ -21,11 +22,11 @@ use crate::turn::Turn;
 /// How long circuits may try before the first call. The wait between calls doubles from it.
 const FIRST_WAIT: Duration = Duration::from_millis(900);
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
-/// How many are called first. If none answers, the next call is to all the rest, and each later one is to two.
-const FIRST_CALLED: usize = 12;
+/// How many the first call is to, and the second if none has answered. The third is then to all the rest, and later ones to two.
+const FIRST_CALLED: usize = 6;
 /// If one link takes longer than this, there and back, a circuit's four will not open in time.
 const PROMPT: Duration = Duration::from_millis(600);
-/// From the first call until all have been called, and a circuit through one that answered has had time to open.
+/// From the first call until a dozen more have been called, and a circuit through one that answered has had time to open.
 const FAIR_TRY: Duration = Duration::from_secs(2);
 const SILENT_CALLS: u32 = 8;
 /// The challenges to one relay whose answers are still taken.
@@ -35,6 +36,10 @@ const AWAITED: usize = 4;
 pub struct RollCall {
     /// The one that was called longest ago comes first.
     roll: Vec<Called>,
+    /// Whether it has all her volunteers, and not only those that she has [sounded](Self::sound).
+    is_whole: bool,
+    /// Whether it has become so since the latest answer. Circuits that were drawn before may pass relays that are gone.
+    has_news: bool,
     calls: u32,
     /// The calls since any relay last answered.
     unanswered: u32,
@@ -45,8 +50,13 @@ pub struct RollCall {
     prompt: [bool; 2],
     /// Whether a relay answered its first challenge promptly.
     pub was_quick: bool,
+    /// Whether any answer has come that was not prompt.
+    pub was_late: bool,
     /// How soon an answer is prompt, on its link.
     prompt_within: Duration,
+    /// How soon a [sounding](Self::sound) should be answered, and how long the latest answer took.
+    usual: Duration,
+    latest: Option<Duration>,
     /// It was called from another network, and begins anew.
     pub is_outdated: bool,
     directions: Option<Box<Directions>>,
@@ -72,13 +82,21 @@ impl RollCall {
         if !turn.reached(next_at) {
             return;
         }
-        if self.calls == 0 {
-            (self.first_at, self.prompt_within) = (Some(turn.now), PROMPT * link.first_rtts());
-            self.roll = volunteers.map(|(relay, is_last_resort)| Called::new(relay, is_last_resort, turn)).collect();
+        self.first_at.get_or_insert(turn.now);
+        self.prompt_within = PROMPT * link.first_rtts();
+        // A late answer has shown why no circuit opens, and more challenges would only lengthen that queue.
+        let is_queued = self.is_answered() && !self.is_clear() && self.calls < AWAITED as u32;
+        let is_first = !is_queued && !std::mem::replace(&mut self.is_whole, true);
+        if is_first {
+            self.has_news = true;
+            let unknown = Vec::from_iter(volunteers.filter(|(relay, _)| self.roll.iter().all(|it| it.relay != *relay)));
+            self.roll.splice(..0, unknown.into_iter().map(|(relay, is_last)| Called::new(relay, is_last, turn)));
         }
         let strangers = match self.calls {
-            0 => FIRST_CALLED,
-            1 if !self.is_answered() => {
+            _ if is_first => FIRST_CALLED,
+            _ if !self.is_whole => 0,
+            1 if !self.is_answered() => FIRST_CALLED,
+            2 if !self.is_answered() => {
                 self.roll.iter().filter(|it| it.challenges.is_empty()).count().max(FIRST_CALLED)
             }
             _ => 2 - usize::from(self.is_answered()),
@@ -94,6 +112,19 @@ impl RollCall {
         self.next_at = Some(turn.back_off(FIRST_WAIT, self.calls, LONGEST_WAIT));
         self.unanswered += 1;
         (self.calls, self.prompt) = (self.calls + 1, [false, self.prompt[0]]);
+    }
+
+    /// Whether a circuit may still wait for [one relay's answer](Self::sound), and not for the next call.
+    pub fn may_sound(&self) -> bool {
+        self.calls == 0 && !self.is_answered()
+    }
+
+    /// Challenges one relay ahead of the first call. Only an answer `within` this time makes the way clear.
+    pub fn sound(&mut self, relay: Peer, within: Duration, turn: &mut Turn) {
+        let mut called = Called { due: true, ..Called::new(relay, false, turn) };
+        called.challenge(Link::Udp, turn);
+        self.roll.push(called);
+        self.usual = within;
     }
 
     /// Asks those that have answered for [directions]. Returns an instance that she should dial now.
@@ -124,21 +155,27 @@ impl RollCall {
         self.directions.iter_mut().for_each(|directions| directions.transmit(out));
     }
 
-    /// Returns whether it is the first answer that any relay has given.
+    /// Returns whether it is the first answer that any relay has given, or the first to the whole roll.
     pub fn receive(&mut self, datagram: &[u8], now: Stamp) -> bool {
         self.directions.iter_mut().for_each(|directions| directions.receive(datagram));
         let (nonce, was_silent) = (Answer::decode(datagram).map(|answer| answer.nonce), !self.is_answered());
+        let mut is_first = false;
         for called in &mut self.roll {
             let Some((_, sent)) = called.challenges.iter_mut().rfind(|(ours, _)| Some(*ours) == nonce) else {
                 continue;
             };
-            let is_prompt = sent.take().is_some_and(|sent| now < sent + self.prompt_within);
+            let Some(took) = sent.take().map(|sent| now.at_least_since(sent)) else { continue };
+            // A queue grows or drains. A link that is merely slow takes as long each time.
+            let is_steady = self.latest.replace(took).is_some_and(|before| before.abs_diff(took) < took / 4);
+            let is_prompt = took < self.usual || took < self.prompt_within && (is_steady || self.usual.is_zero());
             self.prompt[0] |= is_prompt;
+            self.was_late |= !is_prompt;
             self.was_quick |= is_prompt && called.challenges.len() == 1;
             (called.answered, self.unanswered) = (true, 0);
             self.first_answer_at.get_or_insert(now);
+            is_first |= std::mem::take(&mut self.has_news) || was_silent;
         }
-        was_silent && self.is_answered()
+        is_first
     }
 
     /// Has a relay answer again, since a circuit has failed at it.
@@ -148,7 +185,7 @@ impl RollCall {
 
     /// Whether nothing suggests that the network is too slow for a circuit.
     pub fn is_clear(&self) -> bool {
-        self.calls == 0 || self.prompt.contains(&true)
+        self.roll.is_empty() || self.prompt.contains(&true)
     }
 
     /// Whether answers come late, or have yet to come and still may.

@@ -23,6 +23,7 @@ mod rebuilt;
 mod resting;
 mod rests;
 mod room;
+mod rush;
 mod schedule;
 mod sim;
 mod start;
