@@ -80,6 +80,10 @@ impl Core {
             Activity::Scouting { challenges, until } => (challenges.iter().all(|challenge| challenge.answered)
                 || turn.reached(*until))
             .then_some(Activity::Free),
+            Activity::Drawn { .. } if self.progress.is_entry_silent() && self.traffic.queues.was_prompt(turn.now) => {
+                self.progress.give_up_entry(turn.now)
+            }
+            Activity::Drawn { .. } if self.progress.is_entry_silent() && self.traffic.budget.is_unheard() => None,
             Activity::Drawn { .. } => self.traffic.may_set_up(turn).then(|| self.build(turn)).flatten(),
             Activity::Built => None,
         };
@@ -182,10 +186,11 @@ impl Core {
         let control = self.control().filter(|_| self.renewal.trouble() != Refusal::UnknownSigner)?;
         let standpoint = self.standpoint();
         let Activity::Asking { request, nonce, asks, until } = &mut self.progress.activity else { return None };
-        if !turn.reached(*until) {
+        let circuit = &mut self.circuits[control];
+        // A silent circuit says nothing of the planners, and a request by it would use up what a dial needs.
+        if circuit.health.is_silent() || !turn.reached(*until) {
             return None;
         }
-        let circuit = &mut self.circuits[control];
         let passes_probes = circuit.health.is_fit() && self.traffic.queues.lateness().is_zero();
         if *asks > 0 {
             circuit.answer_overdue(turn);

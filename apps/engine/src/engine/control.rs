@@ -11,7 +11,7 @@ use rand::Rng;
 use super::bureaus::errand;
 use super::state::{Core, Phase};
 use crate::congestion::budget::SET_UP_CELLS;
-use crate::routing::circuit::{Circuit, Role};
+use crate::routing::circuit::{Circuit, Role, no_queue};
 use crate::routing::dial::Call;
 use crate::routing::progress::Activity;
 use crate::routing::prospects::Errand;
@@ -51,10 +51,13 @@ impl Core {
         self.renew_contacts(control, turn);
         if let Some(since) = self.circuits[control].health.silent_since() {
             // A doubt or a plan needs a way to the endpoint. And once a new circuit has failed too, only one through
-            // other relays shows whether the silence is her own link's.
-            let has_failed = self.progress.chooser.as_ref().is_some_and(|chooser| chooser.trouble().is_some());
-            let is_needed =
-                self.renewal.is_doubted || has_failed || matches!(self.progress.activity, Activity::Asking { .. });
+            // other relays shows whether the silence is her own link's, unless some relay has just answered.
+            let has_failed = self.progress.chooser.as_ref().is_some_and(|chooser| chooser.trouble().is_some())
+                && !self.traffic.queues.is_quick(turn.now);
+            let is_needed = self.renewal.is_doubted
+                || has_failed
+                || self.progress.is_entry_silent()
+                || matches!(self.progress.activity, Activity::Asking { .. });
             // A slow log or planner makes it seem silent too, until its first probe is back.
             if is_needed && turn.reached(since + self.circuits[control].wire.timeout() + self.traffic.queues.lateness())
             {
@@ -167,7 +170,7 @@ impl Core {
     /// While her own entry is silent, another's prompt answer shows that it is dead, and that no queue holds it up.
     pub(super) fn hail_next_entry(&mut self, turn: &mut Turn) {
         if self.traffic.budget.is_unheard() && !self.traffic.expects_queues(turn.now) {
-            self.progress.hail(self.way.link(), turn);
+            self.progress.hail(self.way.link(), no_queue(&self.traffic.own_link.slack), turn);
         }
     }
 
@@ -201,13 +204,20 @@ impl Core {
         if self.dialer.is_cut_off {
             self.dialer.back_at = now;
         }
+        if answering.is_none() {
+            self.progress.kept_her_link &= self.dialer.is_cut_off;
+            self.progress.kept_her_link |= self.traffic.queues.was_prompt(now);
+        }
+        let was_outage = !self.progress.kept_her_link;
         let is_back = std::mem::replace(&mut self.dialer.is_cut_off, answering.is_none())
             && answering.is_some_and(|circuit| circuit.proving.is_none())
             && !self.traffic.queues.has_met_one(now);
         let Some(chooser) = self.progress.chooser().filter(|_| is_back) else { return };
-        // Behind a router, another network looks just like an outage.
         let was_refusing = chooser.is_refusing();
-        chooser.moved();
+        // Behind a router, another network looks just like an outage. Unless she is refused, her next circuit will show it.
+        if was_outage && was_refusing {
+            chooser.moved();
+        }
         if chooser.reconnected(now) || was_refusing && !chooser.is_refusing() {
             self.progress.refusal = None;
             if matches!(self.progress.activity, Activity::Until(_)) {

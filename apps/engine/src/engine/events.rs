@@ -85,6 +85,9 @@ impl Core {
                 if std::mem::take(&mut circuit.is_call) {
                     self.call_answered(id, turn);
                 }
+                if self.circuits.iter().all(|it| it.id() == id || !it.is_open() || it.health.is_silent()) {
+                    self.progress.rerouted();
+                }
                 self.bureau_was_silent &= !self.is_her_bureau(endpoint);
                 // Several may open to one instance. A request for each would pass for repeats that it had not answered.
                 if !self.renewal.leaseless.is_empty()

@@ -42,10 +42,17 @@ impl Core {
     }
 
     pub(super) fn renew_lease(&mut self, turn: &mut Turn) {
+        if self.circuits.iter().any(|it| it.health.is_silent() && self.renewal.last_asked_by(it.id())) {
+            self.renewal.ask_again();
+        }
         let lacking = self.lacks_lease(turn.now);
         // Only its own endpoint's lease serves a circuit. Another's shows whether that endpoint is cut off.
         let own = lacking.filter(|it| !it.health.is_silent() && !self.renewal.gives_none(it.endpoint));
         let Some(via) = own.map(Circuit::id).or(self.control()).or_else(|| self.early()) else { return };
+        // It can ride on the first probe of the next circuit.
+        if self.circuits[via].health.is_silent() {
+            return;
+        }
         let courses = || self.circuits.chosen().map(|(_, proving)| &proving.course);
         let usage = match self.progress.goal().is_some() && self.progress.refusal.is_none() {
             // A stream's cells are full, so waiting for the next would save nothing.

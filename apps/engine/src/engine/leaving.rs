@@ -67,6 +67,9 @@ impl Core {
         if ending != Ending::Closed && self.traffic.own_link.has_failed(&service) {
             self.pause.circuit_failed(turn);
         }
+        if matches!(ending, Ending::Broken { .. }) {
+            self.standby.put_off(turn);
+        }
         if let (Ending::Broken { .. } | Ending::Outdated, Some(standby)) =
             (ending, self.circuits.in_role(Role::Standby))
         {

@@ -26,7 +26,7 @@ impl Core {
 
     pub(super) fn take_datagram(&mut self, id: LinkId, datagram: &mut [u8], now: Stamp) -> bool {
         let Some(circuit) = self.circuits.get_mut(id) else {
-            if self.progress.is_prompt_hail(datagram, self.way.link(), no_queue(&self.traffic.own_link.slack), now) {
+            if self.progress.hail_answered(datagram, self.way.link(), no_queue(&self.traffic.own_link.slack), now) {
                 self.traffic.queues.prompt(now);
                 self.traffic.last_heard = now;
             }
@@ -98,7 +98,11 @@ impl Core {
     fn mind_silence(&mut self, now: Stamp) {
         let expects_queues = self.traffic.expects_queues(now);
         let Traffic { budget, queues, last_heard, .. } = &mut self.traffic;
-        let may_queue = |it: &Circuit| expects_queues || *last_heard + it.rtt() < now;
+        let may_queue = |it: &Circuit| {
+            // Whatever has answered since it fell silent did not meet its trouble.
+            let is_alone = it.health.silent_since().is_some_and(|since| since < *last_heard);
+            expects_queues || *last_heard + it.rtt() < now && !is_alone
+        };
         let is_unheard = self.circuits.iter().any(|it| it.is_in_doubt() && may_queue(it)) && !queues.was_prompt(now);
         budget.mind_silence(is_unheard, now);
     }

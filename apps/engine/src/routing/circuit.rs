@@ -490,10 +490,10 @@ impl Circuit {
             let pinged = self.health.probe(timeout, any_heard, turn);
             self.wire.probe(turn.now).ok();
             // A ping goes half of the way on average.
-            budget.spend(pinged as f32 / 2.0);
+            budget.spend(pinged.len() as f32 / 2.0);
             let is_new = self.role == Role::Trying && self.health.probes <= PINGED_PROBES;
             let curious = self.proving.as_ref().filter(|_| is_new).map_or(0, |proving| proving.choice.pinged_hops);
-            (0..pinged.max(curious)).for_each(|hop| self.wire.ping(hop));
+            pinged.chain(0..curious).for_each(|hop| self.wire.ping(hop));
         }
         None
     }

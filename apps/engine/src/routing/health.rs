@@ -4,6 +4,7 @@
 //! costs the network several round trips, so trouble that others may share is sat out: a delay that keeps changing is a
 //! queue, and silence on every circuit is the client's own connection. A detour's delay does not change.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use alibi_base::Stamp;
@@ -26,7 +27,7 @@ const QUEUED_US: u32 = 20_000;
 /// The gaps between probes of a queue double from the first, and the circuit is left after a time from the range.
 const FIRST_GAP: Duration = Duration::from_millis(200);
 const LONGEST_GAP: Duration = Duration::from_secs(2);
-const QUEUE_PATIENCE_S: std::ops::Range<f32> = 4.0..9.0;
+const QUEUE_PATIENCE_S: Range<f32> = 4.0..9.0;
 const SHARED_QUEUE_PATIENCE: Duration = Duration::from_secs(6);
 /// A silent circuit is dead once this many probes were lost while something else was heard, and this long has passed.
 const WITNESSED: u8 = 2;
@@ -350,8 +351,8 @@ impl Health {
         turn.reached(silence.since + longest.max(SILENT_TIMEOUTS * timeout)).then_some(silence.answered)
     }
 
-    /// Takes word that a probe leaves, and returns how many relays to ping beside it, from the entry on.
-    pub fn probe(&mut self, timeout: Duration, any_heard: Option<Stamp>, turn: &mut Turn) -> usize {
+    /// Takes word that a probe leaves, and returns the relays to ping beside it.
+    pub fn probe(&mut self, timeout: Duration, any_heard: Option<Stamp>, turn: &mut Turn) -> Range<usize> {
         let lost = self.silence.as_ref().map_or(0, |silence| silence.lost);
         let unheard = self.silent_since().is_some_and(|since| any_heard <= Some(since));
         let doublings = lost.saturating_sub(WITNESSED.into());
@@ -365,7 +366,11 @@ impl Health {
             true => 1,
             false => self.relays * usize::from(lost > 1),
         };
-        self.silence.iter_mut().for_each(|silence| silence.pinged = silence.pinged.max(pinged));
-        pinged
+        let Some(silence) = &mut self.silence else { return 0..pinged };
+        // Those that have answered need not again, unless only her entry can show that her own link works.
+        let first = if unheard { 0 } else { silence.answered };
+        let end = if silence.pinged == self.relays { pinged.min(first + 1) } else { pinged };
+        silence.pinged = silence.pinged.max(pinged);
+        first..end
     }
 }

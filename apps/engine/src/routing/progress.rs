@@ -12,7 +12,7 @@ use rand::{CryptoRng, Rng};
 
 use super::memories::Memories;
 use crate::Refusal;
-use crate::routing::chooser::{Choice, Chooser};
+use crate::routing::chooser::{Choice, Chooser, Ending};
 use crate::slot::Slot;
 use crate::turn::{Action, Turn, micros};
 
@@ -74,8 +74,10 @@ pub struct Progress {
     pub head_start: HeadStart,
     /// Whether a circuit has passed since her destination was last kept.
     pub has_arrived: bool,
-    /// The challenge to the entry of the route that is drawn, if she has sent one.
-    hail: Option<Scouted>,
+    /// Whether any relay answered promptly, the last time that no circuit did.
+    pub kept_her_link: bool,
+    /// Her challenges while a route is drawn. The first is to its entry.
+    hails: Vec<Scouted>,
     /// The nonces of scouting that is over.
     spent: Vec<u64>,
 }
@@ -106,7 +108,7 @@ impl Progress {
     }
 
     pub fn enter(&mut self, activity: Activity) {
-        self.spent.extend(self.hail.take().map(|hail| hail.nonce));
+        self.spent.extend(std::mem::take(&mut self.hails).iter().map(|hail| hail.nonce));
         if let Activity::Scouting { challenges, .. } = std::mem::replace(&mut self.activity, activity) {
             self.spent.extend(challenges.iter().map(|challenge| challenge.nonce));
         }
@@ -144,7 +146,7 @@ impl Progress {
     pub fn send_challenges(&mut self, now: Stamp, out: &mut impl FnMut(Outgoing<'_>)) {
         let challenges = match &mut self.activity {
             Activity::Scouting { challenges, .. } => &mut challenges[..],
-            _ => self.hail.as_mut_slice(),
+            _ => &mut self.hails[..],
         };
         for Scouted { relay, nonce, sent, .. } in challenges.iter_mut().filter(|challenge| challenge.sent.is_none()) {
             let bytes = Challenge { node: relay.key, nonce: *nonce }.encode();
@@ -153,23 +155,55 @@ impl Progress {
         }
     }
 
-    /// Challenges the entry of the route that is drawn, once. It is about to see her address anyway.
-    pub fn hail(&mut self, link: Link, turn: &mut Turn) {
-        if let (Activity::Drawn { choice, .. }, None) = (&self.activity, &self.hail) {
-            let (relay, nonce) = (choice.entry, turn.shared.random.random());
+    /// Challenges the entry of the route that is drawn, which is about to see her address anyway. If that is silent, it is
+    /// challenged again beside a few others, whose answers would show that the fault is its own.
+    pub fn hail(&mut self, link: Link, no_queue: Duration, turn: &mut Turn) {
+        let Activity::Drawn { choice: Choice { entry, .. }, .. } = self.activity else { return };
+        let patience = 2 * self.usual_time(entry, link, no_queue);
+        let others = match (&self.hails[..], &mut self.chooser) {
+            ([], _) => Vec::new(),
+            ([Scouted { sent: Some(sent), answered: false, .. }], Some(chooser)) if turn.reached(*sent + patience) => {
+                chooser.witnesses()
+            }
+            _ => return,
+        };
+        for relay in [entry].into_iter().chain(others.into_iter().filter(|other| *other != entry)) {
+            let nonce = turn.shared.random.random();
             turn.open(LinkId(nonce), link, relay);
-            self.hail = Some(Scouted { relay, nonce, sent: None, answered: false });
+            self.hails.push(Scouted { relay, nonce, sent: None, answered: false });
         }
+        turn.after(patience);
     }
 
-    /// Whether this is that entry's answer, and has come about as soon as its quickest, or else as one from halfway along the
-    /// route should.
-    pub fn is_prompt_hail(&self, datagram: &[u8], link: Link, no_queue: Duration, now: Stamp) -> bool {
-        let (Activity::Drawn { choice, .. }, Some(hail)) = (&self.activity, &self.hail) else { return false };
-        let least = self.chooser.as_ref().and_then(|chooser| chooser.least_ping(&hail.relay.key));
-        let usual = least.map_or(choice.predicted_rtt() / 2, |least| least + no_queue);
-        Answer::decode(datagram).is_some_and(|answer| answer.nonce == hail.nonce)
-            && hail.sent.is_some_and(|sent| now < sent + usual * link.first_rtts())
+    /// Whether the entry of the route that is drawn has left a hail unanswered.
+    pub fn is_entry_silent(&self) -> bool {
+        self.hails.len() > 1 && self.hails.iter().all(|hail| hail.relay != self.hails[0].relay || !hail.answered)
+    }
+
+    /// About that of the relay's quickest answer, or else that of one from halfway along the route that is drawn.
+    fn usual_time(&self, relay: Peer, link: Link, no_queue: Duration) -> Duration {
+        let Activity::Drawn { choice, .. } = &self.activity else { return Duration::ZERO };
+        let least = self.chooser.as_ref().and_then(|chooser| chooser.least_ping(&relay.key));
+        least.map_or(choice.predicted_rtt() / 2, |least| least + no_queue) * link.first_rtts()
+    }
+
+    /// Returns whether this answers a hail in its usual time.
+    pub fn hail_answered(&mut self, datagram: &[u8], link: Link, no_queue: Duration, now: Stamp) -> bool {
+        let nonce = Answer::decode(datagram).map(|answer| answer.nonce);
+        let Some(hail) = self.hails.iter_mut().find(|hail| Some(hail.nonce) == nonce) else { return false };
+        hail.answered = true;
+        let Scouted { relay, sent, .. } = *hail;
+        sent.is_some_and(|sent| now < sent + self.usual_time(relay, link, no_queue))
+    }
+
+    /// Gives up the route that is drawn, as if its circuit had been built and its entry had not answered.
+    pub fn give_up_entry(&mut self, now: Stamp) -> Option<Activity> {
+        let (Activity::Drawn { hops, choice }, Some(chooser)) = (&self.activity, &mut self.chooser) else {
+            return None;
+        };
+        chooser.suspects.note(hops, 0, now);
+        chooser.ended(now, choice, Ending::Broken { hop: Some(0) });
+        Some(Activity::Free)
     }
 
     pub fn scout_answered(&mut self, datagram: &[u8], link: Link, now: Stamp) {

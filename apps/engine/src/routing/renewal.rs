@@ -119,6 +119,10 @@ impl Renewal {
         self.asks.iter().filter(|ask| ask.via == via).count() > 1 && self.quiet_until <= now
     }
 
+    pub fn last_asked_by(&self, via: LinkId) -> bool {
+        self.asks.first().is_some_and(|ask| ask.via == via)
+    }
+
     pub fn is_asking(&self) -> bool {
         !self.asks.is_empty()
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use alibi_base::Stamp;
 use alibi_onion::LinkId;
+use rand::Rng;
 
 use super::circuit::Role;
 use super::circuits::Circuits;
@@ -17,6 +18,8 @@ const AFTER_START: Duration = Duration::from_secs(10);
 /// The waits between tries at a standby. Some clients have only one circuit that works.
 const FIRST_WAIT: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(120);
+/// Relays die in crowds, whose clients need the network for circuits to send on. Their next standbys are spread over this.
+const AFTER_A_DEATH: Duration = Duration::from_secs(20);
 /// A standby is probed this often, which also keeps it open.
 const PROBE_EVERY: Duration = Duration::from_secs(120);
 
@@ -26,6 +29,7 @@ pub struct Search {
     tries: u32,
     /// `None` until she has had a circuit.
     next_at: Option<Stamp>,
+    put_off_until: Stamp,
     /// The round trips that the session had sent before its last rest, which earn no standby.
     sent_before: u64,
 }
@@ -44,6 +48,11 @@ impl Search {
     pub fn found(&mut self, turn: &mut Turn) {
         self.tries = 0;
         self.next_at.get_or_insert_with(|| turn.back_off(AFTER_START, 0, AFTER_START));
+    }
+
+    /// Takes word that a circuit has broken.
+    pub fn put_off(&mut self, turn: &mut Turn) {
+        self.put_off_until = turn.now + turn.shared.random.random_range(Duration::ZERO..AFTER_A_DEATH);
     }
 
     /// Whether to look for a circuit beside the one in use. While that is late, others may be too, and more building
@@ -68,6 +77,7 @@ impl Search {
             && active.proving.as_ref().is_none_or(|proving| !proving.choice.is_crowded())
             && sent > FEW_ROUND_TRIPS
             && self.next_at.is_some_and(|at| self.tries == 0 && sent > MANY_ROUND_TRIPS || turn.reached(at))
+            && turn.reached(self.put_off_until)
     }
 }
 
@@ -81,6 +91,7 @@ pub fn mind(circuits: &mut Circuits, turn: &mut Turn) {
     }
     let heard = standby.health.last_heard;
     let takes_over = match active.health.doubted_since() {
+        // Most lateness is one stall's or one queue's, and the first probe shows that it is over.
         // The two may share whatever has failed.
         Some(since) if heard < since => return standby.health.doubt(turn),
         // Most doubts come of one stall or lost packet, and end with the first probe. A queue lengthens its own time-out.

@@ -20,6 +20,7 @@ mod older;
 mod places;
 mod printing;
 mod rebuilt;
+mod repair;
 mod resting;
 mod rests;
 mod room;

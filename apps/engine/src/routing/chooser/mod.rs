@@ -19,6 +19,7 @@ use alibi_base::{Peer, Stamp};
 use alibi_protocol::advice::{Answer, Cause, Feedback, GOOD_US, Goal, Hops, Outcome, Refusal, RelayId, Request, Route};
 use alibi_records::snapshot::Entry;
 use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
 use rand::{CryptoRng, Rng, SeedableRng};
 
 use self::budget::Budget;
@@ -307,6 +308,12 @@ impl Chooser {
         self.pings.least_us_to(relay.into()).map(crate::turn::time)
     }
 
+    /// A few relays that have answered her before, and so have seen her address.
+    pub fn witnesses(&mut self) -> Vec<Peer> {
+        let known = self.pings.peers().filter(|peer| self.avoided.iter().all(|(id, ..)| *id != (&peer.key).into()));
+        known.choose_multiple(&mut self.random, Request::MOST_GUARDS)
+    }
+
     /// Takes word that a circuit has passed its probes.
     pub fn accepted(&mut self, choice: &Choice) {
         self.memory.guards.adopt(choice.relays[0]);
@@ -548,9 +555,10 @@ impl Chooser {
         self.memory.sample.enter(relays[0]);
         self.tries_left = self.tries_left.saturating_sub(1);
         let ample = route.slack_us >= enough_us.saturating_add(GOOD_US as u32);
-        // Pings would only add to a crowd's queue. Otherwise they show the planner which link it is wrong about.
+        // Pings show the planner which link it is wrong about. In a crowd, or after a death, they only add to the load.
         // A new entry is always pinged, since nobody else can time that link.
-        let ping = self.trouble.as_ref().map_or(!ample && !route.crowded, |cause| *cause != Cause::Busy);
+        let ping = self.trouble.as_ref().map_or(!ample && !route.crowded, |cause| *cause != Cause::Busy)
+            && !self.suspects.any();
         let pinged_hops = if ping { relays.len() } else { self.pings.least_us_to(relays[0]).is_none().into() };
         Some(Step::Build {
             hops,

@@ -64,6 +64,10 @@ impl Pings {
         self.has_news |= self.rechecked.is_empty();
     }
 
+    pub fn peers(&self) -> impl Iterator<Item = Peer> {
+        self.relays.iter().map(|known| known.peer)
+    }
+
     pub fn note_scout(&mut self, peer: Peer, rtt_us: u32) {
         if let Some(earlier_us) = self.least_us_to(RelayId::from(&peer.key)) {
             (self.apart_us, self.pairs) = (self.apart_us.saturating_add(earlier_us.abs_diff(rtt_us)), self.pairs + 1);
