@@ -8,6 +8,7 @@ use rand::Rng;
 use super::sim::{CLIENT, Sim};
 use super::{RTT, ask_twice};
 use crate::Event;
+use crate::routing::circuit::Role;
 
 #[test]
 fn under_echo_and_never_twice_no_payload_cell_takes_a_cue_after_its_circuit_has_passed_its_count() {
@@ -35,32 +36,42 @@ fn under_echo_and_never_twice_no_payload_cell_takes_a_cue_after_its_circuit_has_
     assert!(stops >= 100, "{stops}");
 }
 
-/// Her third request is lost, and the two before it are late. So the verdict that passes her count comes last of all.
+/// Two requests are late on a link that only the shorter circuit takes, and all after them are lost there. So the verdict that
+/// passes its count comes only once it is given up.
 #[test]
 fn a_circuit_with_all_the_relays_of_another_carries_nothing_while_that_ones_round_trips_may_yet_stop_it() {
+    let (short, long) = ([0, 4, 2], [0, 4, 5, 2]);
+    let mut standbys = 0;
     for seed in 0..20 {
         let mut sim = Sim::new(seed, |profile| profile.max_unproved = Some(2));
-        sim.bureau.routes = vec![vec![0, 4, 2], vec![0, 4, 5, 2]];
+        sim.bureau.routes = vec![short.into(), long.into()];
+        sim.bureau.routes.rotate_left(seed as usize % 2);
         sim.load(15, 10.0);
-        let first = sim.try_one().sent.unwrap().relays;
-        let mut cells = 0;
+        sim.run_s(3);
+        if let Some([active, standby]) = sim.core.circuits.active_and_standby() {
+            assert!(standby.relays.len() < active.relays.len(), "seed {seed}: the standby can outlast nothing");
+            (active.role, standby.role, standbys) = (Role::Standby, Role::Active, standbys + 1);
+        }
+        let mut requests = 0;
         sim.detour = Box::new(move |from, to, is_payload| {
-            cells += u32::from(from == CLIENT && is_payload);
-            let is_lost = cells == 3 && from == CLIENT && is_payload;
-            (!is_lost).then_some(if (from, to) == (4, 2) { 4 * RTT } else { Duration::ZERO })
+            requests += u32::from((from, to) == (4, 2) && is_payload);
+            if (from, to) == (4, 2) { (requests <= 2).then_some(RTT) } else { Some(Duration::ZERO) }
         });
         (0..3).for_each(|_| _ = sim.offer());
-        sim.run(RTT);
-        sim.load(5, 100.0);
+        sim.run(2 * RTT + RTT / 2);
+        sim.load(3, 100.0);
         sim.run_s(15);
-        let (mut unproved, mut trips) = (0, Vec::from_iter(sim.history().into_values().filter(|it| it.sent.is_some())));
+        let mut trips = Vec::from_iter(sim.history().into_values().filter(|trip| trip.sent.is_some()));
         trips.sort_by_key(|trip| trip.sent.unwrap().id.seq);
+        let mut unproved = 0;
         for trip in trips {
-            let relays = trip.sent.unwrap().relays;
-            assert!(unproved <= 2 || relays == first || !first.iter().all(|it| relays.contains(it)), "seed {seed}");
-            unproved += u32::from(relays == first && !trip.is_proved());
+            let is_short = trip.sent.unwrap().relays.len() == short.len();
+            assert!(is_short || unproved <= 2, "seed {seed}");
+            unproved += u32::from(is_short && !trip.is_proved());
         }
+        assert!(unproved > 2, "seed {seed}");
     }
+    assert!(standbys > 0);
 }
 
 /// An alert comes only of a receipt.
