@@ -11,7 +11,7 @@ use alibi_protocol::{Contacts, Dismissal, Down};
 use alibi_prover::{BadHead, Calendar};
 use alibi_records::receipts::NotSaved;
 
-use super::state::Core;
+use super::state::{Core, Phase};
 use crate::Event;
 use crate::congestion::slack::slack_us;
 use crate::congestion::traffic::Asked;
@@ -350,16 +350,23 @@ impl Core {
     /// Probes the circuits that are not fit, gives up dead ones, and leaves those whose anchors the snapshot contradicts.
     pub(super) fn check_circuits(&mut self, turn: &mut Turn) {
         self.pass_by_handshake(turn);
+        let is_idle = !self.has_round_trips() && self.phase == Phase::Open;
+        let settling = self.circuits.with_role(Role::Active).filter(|it| is_idle && it.health.is_settling(turn));
+        let settling = settling.map(|it| it.id());
         // A crowd's queue is on the standby too.
         let is_only_late =
             self.circuits.with_role(Role::Active).is_some_and(|it| it.health.is_late() && !it.health.is_silent());
-        if !(self.traffic.sits_out_a_queue(turn) || is_only_late && self.traffic.door.is_in_a_crowd(turn.now)) {
+        if !(settling.is_some()
+            || self.traffic.sits_out_a_queue(turn)
+            || is_only_late && self.traffic.door.is_in_a_crowd(turn.now))
+        {
             standby::mind(&mut self.circuits, turn);
         }
         // The standby comes first, or a dead circuit's probes could use up all that she allows herself.
         let standby =
             self.circuits.in_role(Role::Standby).filter(|&standby| !self.circuits[standby].health.is_silent());
-        for id in standby.into_iter().chain(self.circuits.ids().into_iter().filter(|&id| Some(id) != standby)) {
+        let others = self.circuits.ids().into_iter().filter(|&id| Some(id) != standby && Some(id) != settling);
+        for id in standby.into_iter().chain(others) {
             let (any_heard, circuit) = (self.traffic.any_heard(turn.now), &mut self.circuits[id]);
             if let Some(hop) = circuit.probe(any_heard, self.traffic.queues.lateness(), &mut self.traffic.budget, turn)
             {

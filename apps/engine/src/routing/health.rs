@@ -29,6 +29,8 @@ const FIRST_GAP: Duration = Duration::from_millis(200);
 const LONGEST_GAP: Duration = Duration::from_secs(2);
 const QUEUE_PATIENCE_S: Range<f32> = 4.0..9.0;
 const SHARED_QUEUE_PATIENCE: Duration = Duration::from_secs(6);
+/// While nothing is to leave by a late circuit, its first probe waits this long. One from each client would keep a queue standing.
+const SETTLING: Duration = Duration::from_secs(1);
 /// A silent circuit is dead once this many probes were lost while something else was heard, and this long has passed.
 const WITNESSED: u8 = 2;
 const LEAST_SILENCE: Duration = Duration::from_millis(300);
@@ -203,6 +205,12 @@ impl Health {
     /// Whether it is unfit, although it has passed, or since a probe was late.
     pub fn is_late(&self) -> bool {
         !self.is_fit() && (self.passed || self.last_miss_us.is_some())
+    }
+
+    /// Whether it has only just turned late. If so, there will be a turn when that has had time to pass.
+    pub fn is_settling(&self, turn: &mut Turn) -> bool {
+        let is_first = self.passed && self.probes == 0 && self.last_miss_us.is_some();
+        is_first && !self.is_fit() && !self.is_silent() && !turn.reached(self.doubted + SETTLING)
     }
 
     /// Whether to ping the entry now, in place of a probe or a query.
