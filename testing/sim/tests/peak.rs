@@ -50,13 +50,12 @@ fn a_cold_start_on_slow_planners_takes_turns_and_reaches_the_rate_of_quick_ones(
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn known_issue_planners_that_are_far_too_slow_are_never_said_to_be_absent() {
+fn planners_that_are_far_too_slow_are_never_said_to_be_absent() {
     let mut world = twin("peak-cold");
     world.settings.duration_s = 35.0;
     let reasons = run(&world, Transit { at_once: true, plans_per_s: Some(18), ..Transit::default() }).refusal_reasons;
     assert!(reasons.contains_key("PlannersBusy"), "{reasons:?}");
-    assert!(!reasons.contains_key("NoPlanner"), "a known issue: {reasons:?}");
+    assert!(!reasons.contains_key("NoPlanner"), "{reasons:?}");
 }
 
 #[test]
