@@ -32,7 +32,32 @@ For a client with a standby that works, on three relays: the lost message takes 
 
 ## What each change gave
 
-ROWS
+Each row has that change alone, on seed 4 with no limit to the machine. The counts are the extra packets of the 10 s after the deaths. One upload moves the cells by thousands, and one heavy sender sets the p99 of holds.
+
+| | Cells | Set-up | Held at p99, in ms |
+|---|---|---|---|
+| Before | 14,801 | 3,785 | 1,794 |
+| Only relays that have not answered are pinged | 13,499 | 3,620 | 465 |
+| The standby is put off, and no hop of a replacement is pinged | 11,124 | 2,997 | 6,750 |
+| Nothing is asked by a silent circuit | 14,363 | 3,278 | 2,785 |
+| A silent entry is given up unbuilt, and any answer ends her caution and spares a dial | 14,421 | 3,516 | 270 |
+| No pings to see if she has moved, unless she is refused and heard nothing | 14,410 | 3,888 | 3,424 |
+| All, and the settling below | 3,560 | 2,334 | 6,423 |
+
+Both holds of over 6 s have the standby put off. A busy client can then lack one when her next circuit fails. On the full machine the holds were shorter than before on all four seeds.
+
+| The full machine, seeds 2 to 5 | Worst 5 s, over the rate before | The 15 s after the deaths |
+|---|---|---|
+| Before | 0.46, 0.63, 0.58, 0.43 | 0.60, 0.82, 0.78, 0.51 |
+| With those changes | 0.44, 0.55, 0.69, 0.29 | 0.63, 0.81, 0.83, 0.55 |
+| **And a late circuit settles for a second** | 0.56, 0.65, 0.77, 0.30 | 0.71, 0.85, 0.88, 0.55 |
+| And the standby is probed only after the second probe | 0.57, 0.62, 0.82, 0.27 | 0.71, 0.84, 0.88, 0.55 |
+
+So on this machine cheaper repair alone gained little, and seed 5 lost: many there lose all their entries, and now dial sooner and together.
+The last row was dropped, since it took a burst's worst 5 s from 0.33 to 0.11. Settling left that as it was, at 0.33 against 0.31.
+Having a standby's lease ride on its first probe was dropped too. It saved one cell for each circuit, and failed three seeded tests.
+
+On new seeds, `deaths` held offers for 151 ms at p99 against 1,409 without settling, and for 78 against 79 on measured pings. A lost site kept 0.92 against 0.93, without settling, and held offers for 255 ms against 144.
 
 ## What stands in the way
 
