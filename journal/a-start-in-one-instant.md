@@ -58,6 +58,9 @@ The weight of all that is not payload fell from about 430 packets a client in 30
 
 The challenge and the later contacts alone gained nothing (155 against 298 in A). The roll call that followed doubled the first queue, every circuit was given up at 4.5 s with its answer on the way, and all dialled again.
 
+The code that was kept was not run in the harness. It lacks the first two rows of the next table, and its first roll call is to six beside those that she has already challenged, about eight in all.
+A call of eight gave returning clients 8,863, against 9,431 for six.
+
 ## What did not help
 
 | Tried | Sum, against that without it |
@@ -78,6 +81,9 @@ One run each of an earlier form, `peak-cold` on seed 8101, in thousands a second
 That form had the first roll call of 12, and fetched contacts at once unless her first circuit was late. A long list now waits for her first plan in any case.
 
 ## What it costs
+
+A lone command is no slower on virtual time. On real processes and a very busy machine, `bench/commands.py distances` took 331, 1,081 and 385 ms, against 453, 1,162 and 364 before, in one run each.
+By itself the change took the holds of the twin of twice the load to 4.4 s at p99, past that test's 4. It was kept together with the change that lets stale offers give way.
 
 - Where her first relay is dead, the second circuit leaves one short round trip later.
 - If the first 12 to 18 volunteers are all gone, the rest are called after 3.6 s, and not 1.8.
