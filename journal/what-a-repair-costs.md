@@ -3,19 +3,19 @@
 **Problem.** When a fifth of the relays left at once, the rate fell from 24,700 a second to 4,900 for 5 s. Nobody had traced it.
 
 **Decision.** A repair sends fewer packets, puts off what is not needed at once, and no longer waits on silent circuits. A late circuit that nothing waits for is probed only after a second.
-**The aim of 80% is missed.** One full-size run, before that last change, had 14,500 from about 22,000.
+**The aim of 80% is missed.** One full-size run, before that last change, had 14,500 from about 22,000. That run was still leaving its start. The simulator showed no slower start.
 
 ## Method
 
 `what-a-repair-costs.patch` prints each step of every simulated client, and has a switch for each change. Its machine weighs a set-up packet as three and a plan as fifteen, takes a quarter of the survey's, and forgives 3 ms of backlog.
-The worlds are at scale 0.04 with Tor's relays. The *full machine* carries about 1.5 times a calm day's load. Each figure is one run, and runs that should be alike differ by 0.1 in the worst 5 s.
+The worlds are at scale 0.04 with Tor's relays. The *full machine* carries about 1.5 times a calm day's load. All are from before the changes to the advised limit and the start. Each figure is one run, and runs that should be alike differ by 0.1 in the worst 5 s.
 
 ## The cause
 
 With no limit to the machine, the worst 5 s keep 0.88 of the rate on seed 3. So the deaths themselves cost little. But half of all circuits and standbys die, and busy clients find that out within half a second.
-For about a second the load is 1.5 to 1.8 times a calm day's. The queue spoils everybody's round trips, each of which calls for a ping, two probes, a claim and an all-clear. Then endpoints advise a limit.
+By an estimate from the traced steps, for about a second the load is 1.5 to 1.8 times a calm day's. The queue spoils everybody's round trips, each of which calls for a ping, two probes, a claim and an all-clear. Then endpoints advise a limit.
 
-I had expected the roll call, which no budget pays for. It was under 2% of the extra packets, and was left as it is. These were the large parts:
+I had expected the roll call, which no budget pays for. It was about 3% of the extra packets, and was left as it is. These were the large parts:
 
 | What | Why it was waste |
 |---|---|
@@ -61,7 +61,7 @@ On new seeds, `deaths` held offers for 151 ms at p99 against 1,409 without settl
 
 ## What stands in the way
 
-- **Even the floor does not fit.** On seed 3 about 130 clients find a dead relay in half a second. At 26 to 34 packets each, that is over half a calm day's load again, on a machine that has room for half.
+- **Even the floor does not fit.** On seed 3 over 100 clients find a dead relay in half a second. At 26 to 34 packets each, that is about half a calm day's load again, on a machine that has room for half.
   Only a random wait before every repair would spread it, and a client cannot tell a lone death from an exodus. That would hold offers for longer after each lone death, and was not built.
 - **A burst is as it was.** Its first half second of payload fills the machine before any answer can show a queue.
 - **A client who loses all her entries at once still waits 2 to 3 s**, for a dial, a plan and a circuit.
