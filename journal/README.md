@@ -165,6 +165,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [Send only to an address that the directory has reached](only-listed-addresses.md)
 - [A wire that later releases can extend](extensible-wire.md)
 - [A pace by evidence](a-pace-by-evidence.md)
+- [Slow uplinks](slow-uplinks.md)
 - [Networks that pass only port 443](only-port-443.md)
 - [A web exit](web-exit.md)
 
@@ -189,6 +190,9 @@ An entry describes the code as it was then, and later entries replace some earli
 - [The survey's budget](the-surveys-budget.md)
 - [The endpoint sees the crowd](the-endpoint-sees-the-crowd.md)
 - [After the crowd](after-the-crowd.md)
+- [A limit that ends](a-limit-that-ends.md)
+- [A start in one instant](a-start-in-one-instant.md)
+- [What a repair costs](what-a-repair-costs.md)
 
 ## Speed and scale
 
