@@ -193,6 +193,7 @@ An entry describes the code as it was then, and later entries replace some earli
 - [A limit that ends](a-limit-that-ends.md)
 - [A start in one instant](a-start-in-one-instant.md)
 - [What a repair costs](what-a-repair-costs.md)
+- [Leads in the work on load](leads-in-the-work-on-load.md)
 
 ## Speed and scale
 

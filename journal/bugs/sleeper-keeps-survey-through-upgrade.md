@@ -14,4 +14,5 @@ The finder's script was not run again, and would still show the proof. Its stage
 
 **Cost.** Any suspend since the boot that restarted the counter ends the survey at the upgrade, even a counted one. With no counter, a quick upgrade can again end a sound survey.
 
-**Open.** With no counter, or one that runs on through the sleep, the upgrade still inherits what 0.9.0 missed: `known_issue_a_sleep_that_the_earlier_release_missed_shows_with_no_counter`. Only ending every survey at the upgrade would close that, and 0.9.0 promised a roll with no stop.
+**Open.** With no counter, or one that runs on through the sleep, the upgrade still inherits what 0.9.0 missed: `known_issue_a_sleep_that_the_earlier_release_missed_shows_with_no_counter`. A counter that runs on also lets the last call count, so the new route stays open there; taking the last calls out would close it, and bring the quick upgrade's outage back. The rate's allowance hides a sleep in the first thousandth of the boot.
+Only ending every survey at the upgrade would close that, and 0.9.0 promised a roll with no stop.
