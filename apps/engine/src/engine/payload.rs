@@ -276,6 +276,9 @@ impl Core {
     fn patience(&self, attempt: &Attempt, cause: &Refusal, now: Stamp) -> Duration {
         let Traffic { door, queues, .. } = &self.traffic;
         let newer = self.offers.newest_message().filter(|_| attempt.is_message());
+        // Messages that came together are late together, and refusing the first would bring the last in no sooner.
+        let is_fresher =
+            |newest: &Attempt| attempt.offered + STALE / 3 < newest.offered && now < newest.offered + STALE;
         match newer {
             _ if attempt.earlier.is_some() => PATIENCE,
             _ if attempt.is_message() && door.overflows(attempt.offered) && *cause != Refusal::Congested => {
@@ -283,7 +286,7 @@ impl Core {
             }
             Some(_) if let Some(patience) = door.patience(now) => patience,
             _ if matches!(self.status, Status::Blocked { .. }) && !self.offers.waiting.is_empty() => BLOCKED_PATIENCE,
-            Some(newest) if queues.has_met_one(now) && now < newest.offered + STALE => STALE,
+            Some(newest) if queues.has_met_one(now) && is_fresher(newest) => STALE,
             _ => PATIENCE,
         }
     }
