@@ -601,3 +601,45 @@ Later benchmarks first read the stolen time in `/proc/stat` during their build, 
 - The comparison with etcd was to run three rounds, and was stopped at 200 s with one printed.
 - On a quiet machine, `9900bd89` stored 30 MB over lossy Wi-Fi in 8.6 s, and over 4G in 63.6 s with 24% Unproved. Behind a policer 10.2% of 4 MB was Unproved. All three miss their aims.
   A video over Wi-Fi had 71% of TCP's goodput, and the desk 79%. 200 short items were stored in 18.5 s, and fetched in 7.8 s.
+
+## 0.9.0 against 0.8.0
+
+These are rows of `bench/peak.py` as 0.9.0 had it, with Tor's relays, on 32 cores.
+For 0.8.0 (`20c77ad1`), add `--alibi OLD --written-by NEW`. It lacks that count, so the script estimates it for both from 3% of the clients. The two ran in turn on the same worlds, each in its own lab.
+
+### A calm day
+
+Row `calm`, for 15 s, with seeds 9600, 9603 and 9606. 0.9.0 is `c54442b1`. About 85% of the offers [could prove at all](../docs/internals/report.md#the-ceilings).
+
+| | Aim | 0.8.0 | 0.9.0 |
+|---|---|---|---|
+| Rate | No less | 24,477; 24,517; 24,108 | 24,909; 25,404; 24,503 |
+| Proved of those sent, in % | | 99.2; 99.1; 99.0 | 99.2; 99.3; 99.0 |
+| The product's CPU for each, in µs | 350 | 660; 676; 668 | **613; 598; 610** |
+| Packets for each | 10.5 | 13.4; 13.4; 13.7 | **12.6; 12.5; 13.0** |
+| Reply overhead at p99, in ms | 20 | 1,983; 243; 950 | **508; 128; 1,868** |
+| Reply to saved at p99, in s | 2.1 | 2.36; 2.11; 2.15 | 2.03; 2.03; 2.05 |
+
+Most of that overhead passes before an offer leaves. The cooperative's nodes take 2.5 cores for each 10,000 round trips a second.
+
+### Trouble
+
+It begins a quarter of the way in. `burst` and `site` ran on `c54442b1`, and the other rows on `9900bd89`.
+
+| Row, seconds and seeds | Rate | Aim | 0.8.0 | 0.9.0 |
+|---|---|---|---|---|
+| `burst`: four times the load for 10 s. 40 s; 9601, 9604, 9607 | Before | | 23,476; 23,181; 24,057 | 24,633; 24,701; 25,332 |
+| | Worst 5 s | 90% of that | 1,018; 177; 1,223 | **9,521; 14,039; 12,826** |
+| `site`: Frankfurt is lost. 32 s; 9602, 9605, 9608 | Before | | 17,856; 24,738; 24,275 | 25,074; 25,602; 25,466 |
+| | Worst 5 s | 90% of that | 6,072; 24,308; 23,953 | 23,058; 24,954; **21,465** |
+| `double`: twice the load. 32 s; 9700, 9704, 9705 | Best 5 s | 46,000 | 20,393; 11,576; 15,735 | **33,744; 33,919; 34,253** |
+| | Worst 5 s | 90% of that | 7,125; 5,152; 3,001 | **15,589; 21,263; 20,279** |
+| `echo`: half the clients are virtual. 15 s; 9701 | Mean | A calm day's | 13,520 | **20,257** |
+| `cold`, with `--pings DIR`. 45 s; 9702 | Last 20 s | | 12 | 18,523 |
+
+In a burst, or at twice the load, receipts wait up to 3.2 s at p99, and in 0.8.0 for 7.6 to 13.6 s.
+
+That cold start had 90% of its steady rate in 11 s, against an aim of 30. Its clients start over 19 s, and the load begins at most 20 s later.
+With `--at-once`, which leaves out both waits, **almost nothing proved for 30 s** in [one run](earlier-figures.md#first-runs-of-090) of `fcad5b72`.
+
+In one run of `deaths`, at a tenth of the size (40 s, seed 9703), offers were held for **1.7 s** at p99. The aim is 0.3 s.

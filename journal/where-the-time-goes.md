@@ -171,3 +171,56 @@ So nine tenths of the exodus's dip, and four fifths of the burst's, need a machi
 That does not excuse the product, since the move also gave the relays and endpoints the cores that the lab had left.
 
 The cold start's dead time is three times as long on shared cores. But even with twice the cores, half the rate took 20 s, against an aim of 5, and a quarter of all offers were refused as `PlannersBusy`.
+
+## After the work on the limits
+
+The build had the new limit, [the spread start](a-start-in-one-instant.md) and [the cheaper repair](what-a-repair-costs.md). It is not quite `a29098be`: it lacks the new pace of uploads, and its endpoints learn their floor by [this patch](where-the-time-goes.patch).
+It ran three times in turn with 0.9.0, and [all those figures](../docs/performance.md#the-peak-hour) are published. No promise broke, every receipt was read back, and the host took nothing. This table is of the second runs, on seeds 8302 and 8312.
+
+| | `cold --at-once`, for 44 s | `exodus`, at 6 s of 24 |
+|---|---|---|
+| The limit | The steady rate in 2 s | No dip |
+| How long it took | 12,000 a second at 17 s, and 22,000 at 32 s | From 24,226 to 10,110 in the worst 5 s, and 9 s to have 90% again |
+| Refused, in % of offers | 58: `TooSlow` 14, `PlannersBusy` 13, `Crowded` 9, `NoCircuit` 9 | 36: `TooSlow` 11, `Crowded` 7, `Busy` 4 |
+| Held before it leaves, in ms: half, 90%, 99%, the last | 0.4; 150; 6,078; 10,330 | 0.2; 266; 6,278; 9,981 |
+| On its way | 103; 259; 411; 2,209 | 105; 219; 349; 2,112 |
+| Reply to saved | 1,372; 2,022; 3,107; 5,515 | 1,320; 2,026; 3,211; 7,149 |
+| A client's first offer to her first receipt, in s: half, 90%, the last | 17; 29; 43, of the 69% who had any | 0.9; 7; 34 |
+| What took longest in the slowest 1% | Held, all | Held, 99% |
+| Cores computing, in the kernel, and threads waiting: clients | 3.7; 1.0; 3 | 3.8; 0.8; 1 |
+| Endpoints | 3.5; 2.5; 29 | 2.4; 2.0; 6 |
+| Relays | 2.4; 3.1; 20 | 3.0; 1.6; 8 |
+| Planners | 1.5; 0.2; 12 | 0.7; 0.1; 1 |
+| The log | 0.6; 0.2; 3 | 0.7; 0.2; 1 |
+| The lab and its Earth | 3.0; 6.6; 7 | 3.0; 7.9; 6 |
+| Cores that polled for nothing, were idle, and waited for a disk | 2.7; 2.3; 0.1 | 3.3; 4.7; 0.1 |
+| Thousands a second, by 5 s from the run's start: offers in time | 0; 0.1; 3; 12; 18; 20; 21 | 24; 13; 16; 22; 23 |
+| Payload | 1; 1; 27; 111; 156; 180; 190 | 211; 145; 154; 202; 205 |
+| Control | 119; 291; 324; 173; 125; 119; 101 | 77; 155; 131; 81; 86 |
+| Set-up | 49; 68; 34; 14; 9; 6; 4 | 4; 17; 15; 5; 4 |
+| Pings and surveys | 51; 76; 36; 28; 19; 14; 11 | 9; 12; 12; 10; 10 |
+| A hop's mean lateness, in ms | 0.3; 12; 3; 0; 0; 0; 0 | 0; 3.6; 0.5; 0; 0 |
+
+**What stands in the way.** The cold start's first 15 s still take about 190 packets for each client, two thirds of them control cells, and fill the relays' cores. After that hops are on time, and the planners' turns set the pace.
+In the exodus, control cells still double, and hops are late for some seconds. Which kinds of control cell they are was not counted at full size.
+
+### Single runs on the way
+
+These did not alternate with a baseline, so they are only leads. They have the seeds of the runs of `44e0d464` above. No promise broke in any.
+
+| Build | Row | In time a second |
+|---|---|---|
+| The spread start alone | `cold --at-once`, by 5 s | 0; 0; 800; 2,600; 9,100; 15,000; 18,000 |
+| The cheaper repair alone | `exodus` | 19,987 before, still rising from its start, and 14,533 at worst |
+| A draft of the limit alone | `burst` | 23,166 before, and 6,893 at worst |
+| All three, with a second draft of the limit | `exodus` | 22,897 before, and 10,002 at worst |
+| | `burst` | 24,309 before, and 13,002 at worst |
+| | `double` | 17,558 at worst and 31,513 at best, which is no gain |
+| | `calm` | **8,824**: it had not left its start after 35 s of load |
+| `c9cbb977` | `calm` | 24,599 |
+| The same, with no share advised | `steal` | 7,010 and rising, against 15,320 with the limit |
+| | `exodus` | 6,425 before it began |
+
+So the limit is what gets even an ordinary start out of its storm, and the second draft once failed to. Its floor probably took the storm's slowly rising delay for jitter.
+Three ordinary starts then ran with the floor that `a29098be` has, in turn with three that had the old limit. Their first 30 s had 22,732, 23,469 and 22,682 a second, against 19,424, 23,566 and 23,975, and all six ended above 24,000.
+**Three starts cannot rule out a failure that showed in one of four.** The limit of `a29098be` has not run at full size in `steal`, `double`, `burst`, `site` or `echo`.
