@@ -80,9 +80,9 @@ fn a_revoked_anchor_is_disowned_only_by_its_true_key() {
 fn no_copy_of_the_folder_disowns_by_name_once_an_anchor_is_revoked() {
     let mut network = crate::common::Network::start();
     let key = alibi_base::Home::new(network.home_of("relay-7300")).identity().unwrap().public();
-    network.run(&["admin", "revoke", "tower"]).ok();
-    // It would go on writing to its home.
+    // It would make its home anew, once that has been moved away.
     network.kill("relay-7300");
+    network.run(&["admin", "revoke", "tower"]).ok();
     let (retired, home) = (network.path(&format!("alibi-network/retired/{key}")), network.home_of("relay-7300"));
     let is_refused = || network.run(&["admin", "disown", "paris", "--from", "2020-01-01"]).fails(2, &key.to_string());
     is_refused();
